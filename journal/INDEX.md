@@ -518,7 +518,9 @@
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
 - [A mirror followed a source that had gone back, and overwrote what others had written](bugs/mirror-destroys-the-only-copies.md).
 - [A mirror let a rewritten object expire, and a trial run lifted its guard](bugs/mirror-misses-a-rewrite.md).
+- [A mirror followed a source that had been put back, once its cursor had expired](bugs/mirror-relents-once-its-cursor-expires.md).
 - [A mirror took others' writes for its own copies](bugs/mirror-takes-others-writes-for-copies.md).
+- [A mirror vouched for copies that its destination listed as lost](bugs/mirror-vouches-for-lost-copies.md).
 - [A mirror vouched for objects that its destination lacked, or could not read](bugs/mirror-vouches-for-what-is-not-there.md).
 - [A mirror's parts starved each other of their places](bugs/mirrors-parts-starve-each-other.md).
 - [A roster with mistyped keepers could not be undone](bugs/mistyped-keepers-cannot-be-undone.md).

@@ -1,9 +1,9 @@
 //! A bucket's settings. When a change returns, every S3 front acts on it.
 
-use keelhaul_model::object::ConfigureBucket;
 use keelhaul_model::object::configure_bucket::{Change, Document, Lifecycle};
 use keelhaul_model::object::request::Operation as Request;
 pub use keelhaul_model::object::{BucketSettings, LifecycleRule, RevokedUrl, Versioning};
+use keelhaul_model::object::{BucketStanding, ConfigureBucket};
 
 use crate::operation::Operation;
 use crate::requests::Reply;
@@ -54,6 +54,15 @@ impl Client {
     /// begins after this returns, and lasts as long as the bucket.
     pub async fn add_feed(&self, bucket: &str) -> Result<()> {
         self.change(bucket, Change::Feed(true)).await
+    }
+
+    /// Whether the bucket has lost objects, and whether its cluster has been put back to before an earlier
+    /// answer's lineage, unless `since` is empty (O-110). An older cluster knows of neither.
+    pub async fn bucket_standing(&self, bucket: &str, since: &[u8]) -> Result<BucketStanding> {
+        let (bucket, standing_since) = (bucket.to_owned(), Some(since.to_vec()));
+        let asked = ConfigureBucket { bucket, standing_since, ..Default::default() };
+        let request = |_| Request::ConfigureBucket(asked.clone());
+        Operation::read(self).call(request, Reply::Body, |_| None).await
     }
 
     /// Stops every write to the bucket that counts on an earlier [probe](Self::probe) of an absent name.

@@ -44,6 +44,7 @@ mod revoking;
 mod service;
 mod session;
 mod settings;
+mod standing;
 mod state;
 mod target;
 mod timers;

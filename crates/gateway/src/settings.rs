@@ -59,7 +59,9 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         call.session.bucket(Verb::Manage, bucket.name, "")?;
         catalog.buckets().fence_expiry(bucket).await?;
     }
-    if changes.is_empty() {
+    if let Some(since) = request.standing_since.filter(|_| changes.is_empty()) {
+        return crate::standing::of(call, bucket, &since).await;
+    } else if changes.is_empty() {
         return send_settings(call, catalog, bucket).await;
     }
     let revision = request.revision.ok_or_else(|| invalid("a change needs a revision"))?;

@@ -39,6 +39,8 @@ pub(crate) struct Copier {
     pub(crate) adopted_ms: u64,
     /// The version that a recovery gave the destination's objects, unless they have all been read since.
     pub(crate) unread_version: Option<u64>,
+    /// Any copy may have lost its bytes.
+    pub(crate) has_losses: bool,
 }
 
 /// A name in full, at the source and at the destination.
@@ -135,7 +137,7 @@ impl Copier {
             (None, _) => Ok(()),
             (Some(wanted), Some(found))
                 if (wanted.size, wanted.checksum) == (found.size, found.checksum)
-                    && (Some(found.version) != self.unread_version
+                    && (Some(found.version) != self.unread_version && !self.has_losses
                         || self.can_be_read(pair).await) =>
             {
                 if labels(&wanted) != labels(&found)

@@ -111,6 +111,7 @@ impl Mirror {
                 source_origin: place.source_origin,
                 dest_origin: place.dest_origin,
                 adopted_ms: place.adopted_ms(),
+                has_losses: place.dest_losses > 0,
                 unread_version: Some(place.dest_origin).filter(|it| *it != place.read_origin),
             };
             let max_failures = if goal.is_some() { 2 } else { u32::MAX };
@@ -124,17 +125,42 @@ impl Mirror {
                     }
                 }
             };
+            let keep_asking = async {
+                // The copies meet any outage too, and report it.
+                while self.is_as_it_was().await.unwrap_or(true) {
+                    sleep(SAVE_EVERY).await;
+                }
+            };
             let has_caught_up = tokio::select! {
                 result = session.run(&self.place, goal) => result?,
+                () = keep_asking => continue,
                 result = keep_saving => {
                     result?;
                     continue;
                 }
             };
+            if has_caught_up && !self.is_as_it_was().await? {
+                continue;
+            }
             if self.save().await? && has_caught_up {
                 return Ok(());
             }
         }
+    }
+
+    /// Whether the source has not been put back, and the destination has lost no more objects.
+    async fn is_as_it_was(&self) -> Result<bool> {
+        let (Route { source, dest, .. }, lineage) =
+            (&self.route, self.place.borrow().lineage.clone());
+        let source =
+            self.source.bucket_standing(&source.bucket, &lineage).await.map_err(Error::Source)?;
+        let dest = self.dest.bucket_standing(&dest.bucket, &[]).await.map_err(Error::Dest)?;
+        if source.went_back || dest.lost_objects > self.place.borrow().dest_losses {
+            return Ok(false);
+        }
+        self.place
+            .send_modify(|it| (it.lineage, it.dest_losses) = (source.lineage, dest.lost_objects));
+        Ok(true)
     }
 
     /// Says whether it did. A recovery of the destination voids the place.

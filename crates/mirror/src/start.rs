@@ -36,35 +36,35 @@ impl Start<'_> {
     /// if the saved one has been replaced meanwhile.
     pub(crate) async fn from(&self, Saved { own, overlapping }: Saved) -> Result<Option<Place>> {
         let Route { source, dest, deletes, .. } = self.route;
-        // A mirror from before there were marks has made its last copies about when it last vouched.
-        let adopted_ms = own
-            .as_ref()
-            .and_then(|it| it.adopted_ms.or(it.complete_ms.map(|it| it + LAST_COPIES_MS)));
-        let mut place = Place {
-            cursor: self.cursor_after(WatchFrom::Now).await.map_err(Error::of_feed)?,
-            compared_to: Some(String::new()),
-            began_ms: now_ms(),
-            deletes: *deletes,
-            source_origin: self.source.origin().await.map_err(Error::Source)?,
-            dest_origin: self.dest.origin().await.map_err(Error::Dest)?,
-            id: rand::random(),
-            adopted_ms: adopted_ms.or(Some(self.dest.date_ms().await.map_err(Error::Dest)?)),
-            ..Place::default()
-        };
+        let mut place = self.new_place(own.as_ref()).await?;
         for (other, saved) in overlapping.iter().filter(|_| own.is_none()) {
             if self.since(saved, &place).await? == Since::WentBack {
                 return Err(Error::SourceWentBackFor(other.clone()));
             }
         }
         let mut reason = "this mirror has no place yet";
+        let is_first = own.as_ref().is_none_or(|it| *deletes && !it.deletes);
         if let Some(saved) = own {
             let since = self.since(&saved, &place).await?;
             if since == Since::WentBack {
+                if !saved.is_refused {
+                    place::advance(self.dest, self.route, &Place { is_refused: true, ..saved })
+                        .await?;
+                }
                 return Err(Error::SourceWentBack);
+            } else if place.dest_losses > saved.dest_losses {
+                reason = "the destination has lost objects";
             } else if saved.dest_origin == place.dest_origin {
-                let Place { cursor, compared_to, adopted_ms, .. } = place;
+                let Place { cursor, compared_to, adopted_ms, lineage, dest_losses, .. } = place;
                 let lacks_deletes = *deletes && !saved.deletes;
-                place = Place { deletes: *deletes, adopted_ms, ..saved };
+                place = Place {
+                    deletes: *deletes,
+                    adopted_ms,
+                    lineage,
+                    dest_losses,
+                    is_refused: false,
+                    ..saved
+                };
                 if since == Since::Expired {
                     (reason, place.cursor) = ("the cursor has expired", cursor);
                 } else if lacks_deletes {
@@ -81,13 +81,44 @@ impl Start<'_> {
                     .await?;
                 let saves = place::advance(self.dest, self.route, &place).await?;
                 return Ok(saves.map(|saves| Place { saves, ..place }));
+            } else {
+                reason = "the destination has been recovered";
             }
-            reason = "the destination has been recovered";
         }
-        place.dest_cursor = self.prepare_comparison(true, reason).await?;
+        place.dest_cursor = self.prepare_comparison(is_first, reason).await?;
         // Whoever takes over must read the changes to what this mirror is about to copy.
         place::begin(self.dest, self.route, place.clone()).await?;
         Ok(Some(place))
+    }
+
+    async fn new_place(&self, own: Option<&Place>) -> Result<Place> {
+        let Route { source, dest, deletes, .. } = self.route;
+        // A mirror from before there were marks has made its last copies about when it last vouched.
+        let adopted_ms =
+            own.and_then(|it| it.adopted_ms.or(it.complete_ms.map(|it| it + LAST_COPIES_MS)));
+        Ok(Place {
+            cursor: self.cursor_after(WatchFrom::Now).await.map_err(Error::of_feed)?,
+            compared_to: Some(String::new()),
+            lineage: self
+                .source
+                .bucket_standing(&source.bucket, &[])
+                .await
+                .map_err(Error::Source)?
+                .lineage,
+            dest_losses: self
+                .dest
+                .bucket_standing(&dest.bucket, &[])
+                .await
+                .map_err(Error::Dest)?
+                .lost_objects,
+            began_ms: now_ms(),
+            deletes: *deletes,
+            source_origin: self.source.origin().await.map_err(Error::Source)?,
+            dest_origin: self.dest.origin().await.map_err(Error::Dest)?,
+            id: rand::random(),
+            adopted_ms: adopted_ms.or(Some(self.dest.date_ms().await.map_err(Error::Dest)?)),
+            ..Place::default()
+        })
     }
 
     async fn since(&self, saved: &Place, now: &Place) -> Result<Since> {
@@ -98,7 +129,12 @@ impl Start<'_> {
             Err(error) if error.feed_went_back() || error.kind() == ErrorKind::Invalid => {
                 Ok(Since::WentBack)
             }
-            Err(error) if error.kind() == ErrorKind::CursorExpired => Ok(Since::Expired),
+            Err(error) if error.kind() == ErrorKind::CursorExpired => {
+                let standing =
+                    self.source.bucket_standing(&self.route.source.bucket, &saved.lineage).await;
+                let went_back = saved.is_refused || standing.map_err(Error::Source)?.went_back;
+                Ok(if went_back { Since::WentBack } else { Since::Expired })
+            }
             Err(error) => Err(Error::of_feed(error)),
         }
     }

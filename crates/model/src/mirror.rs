@@ -47,6 +47,15 @@ pub struct Place {
     /// Like `cursor`, in the destination's own feed. If it is empty, anything may have changed there.
     #[prost(string, tag = "12")]
     pub dest_cursor: String,
+    /// The source's, which shows that it has been put back even once its feed cannot (O-110).
+    #[prost(bytes = "vec", tag = "13")]
+    pub lineage: Vec<u8>,
+    /// The source's feed has shown that it went back.
+    #[prost(bool, tag = "14")]
+    pub is_refused: bool,
+    /// So many objects were known to be lost at the destination. While any is, a comparison reads each copy.
+    #[prost(uint64, tag = "15")]
+    pub dest_losses: u64,
 }
 
 impl Place {

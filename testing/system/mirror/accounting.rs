@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use keelhaul_client::{ErrorKind, WatchFrom};
-use keelhaul_lab::{Cluster, KIB, eventually, keelhaul};
+use keelhaul_lab::{Cluster, KIB, damage_every, eventually, keelhaul};
 use keelhaul_model::mirror::{Place, Report};
 use keelhaul_model::now_ms;
 use prost::Message;
@@ -305,4 +305,45 @@ async fn a_running_mirror_vouches_beside_others_names_but_not_for_a_copy_that_th
     eventually("it has saved its place", async || place().await.saves > saves + 2).await;
     assert!(place().await.complete_ms() <= written_ms);
     assert!(west.contents(BUCKET).await.into_values().map(|it| it.0).eq([2, 2]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_that_was_put_back_is_refused_though_its_feed_and_its_versions_have_gone_past() {
+    let [east, west] =
+        Site::several([|| Cluster::builder().set("keeper.feed_retention=2s").serve(), single]);
+    let put_back = back_up(&east);
+    east.put("film", 9).await;
+    east.mirror_once(&west, "");
+    put_back();
+    for size in 0..3 {
+        east.put("film", size).await;
+    }
+    let changes = async || east.client.changes(BUCKET, "", &WatchFrom::Start, Duration::ZERO).await;
+    eventually("the feed has lost those", async || changes().await.unwrap().changes.is_empty())
+        .await;
+    east.mirror_fails(&west, "--once", 1, "recovered or replaced");
+    assert_eq!(west.contents(BUCKET).await["film"].0, 9);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_the_destination_knows_to_be_lost_is_sent_again() {
+    let [east, west] = Site::pair();
+    let read = async |name| west.client.get(BUCKET, name, Default::default()).await?.bytes().await;
+    let lose = async |name, size| {
+        east.put(name, size).await;
+        east.mirror_once(&west, "");
+        damage_every(&west.cluster.node("serve").data_dir, &body(size)[1000..1032]);
+        west.cluster.terminate("serve");
+        west.cluster.start_server(&[]);
+        _ = tokio::time::timeout(Duration::from_secs(20), read(name)).await;
+        west.cluster.wait_status("it is lost", |it| it["lost_objects"][0]["name"] == name);
+    };
+    lose("film", 2000).await;
+    let running = Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
+    eventually("it is mended", async || read("film").await.is_ok_and(|it| it == body(2000))).await;
+    drop(running);
+
+    lose("cut", 3000).await;
+    east.mirror_once(&west, "");
+    assert!(read("cut").await.unwrap() == body(3000));
 }

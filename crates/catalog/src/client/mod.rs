@@ -13,6 +13,7 @@ pub(crate) mod handle;
 mod history;
 pub(crate) mod indexes;
 pub(crate) mod leadership;
+mod lineage;
 pub(crate) mod list;
 pub(crate) mod live;
 mod map_copies;

@@ -11,7 +11,7 @@ use prost::Message;
 use crate::{Error, Keeper};
 
 /// Every node holds the cluster map, so each list of objects in it is bounded.
-const MAX_LISTED: usize = 1000;
+const MAX_LISTED: usize = keelhaul_model::limits::MAX_LISTED_LOSSES;
 const MAX_LISTED_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
