@@ -5,6 +5,8 @@
 **How it showed.** An independent test of the mirror's marks made an undo at the destination, moved an object in from another
 mirror's bucket, and ran a mirror of another source. The mirror replaced all three, and succeeded.
 
+Another copied an object onto itself at the second site, to restart its expiry. The mirror back took that for no write.
+
 **Cause.** A mark named neither the source nor the bucket, and undos and copies keep an object's tag.
 
 **Fix.** The digest covers both ends. A copy is written on condition of its name's last version, so the mirror knows the version

@@ -81,7 +81,7 @@ impl Copier {
         let _turn = self.lanes.enter(size).await;
         let pair = self.pair(name);
         // A folder's own marker has no name at the top of a bucket.
-        if pair.to.is_empty() {
+        if pair.to.is_empty() || pair.from.is_empty() {
             return Ok(());
         }
         loop {

@@ -172,6 +172,9 @@ async fn one_run_passes_over_a_folders_marker_and_fails_for_a_folder_that_is_not
         );
     }
     assert_eq!(west.names().await, ["pilot"]);
+    let back = "mirror kh://masters kh://masters/show --once --delete --dest-config";
+    west.run(&format!("{back} {}", east.config().display()));
+    assert_eq!(east.names().await, ["show/", "show/pilot"]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -188,6 +191,10 @@ async fn an_object_that_is_written_again_with_the_same_bytes_begins_its_age_agai
     east.mirror_once(&west, "");
     west.mirror_once(&east, "");
     assert_eq!((written(&east).await, written(&west).await), dates);
+
+    west.client.copy(BUCKET, "a", BUCKET, "a", Default::default()).await.unwrap();
+    west.mirror_once(&east, "");
+    assert!(written(&east).await >= written(&west).await);
 }
 
 #[tokio::test(flavor = "multi_thread")]
