@@ -472,6 +472,7 @@
 - [An upload missed an edit that moved none of its file's times](bugs/edit-that-moves-no-time-is-saved-torn.md).
 - [A file that was empty when `cp` opened it was saved torn](bugs/empty-file-is-read-as-a-pipe.md).
 - [`cp --exec` saved a pipeline that had failed](bugs/exec-saves-a-failed-pipeline.md).
+- [`mirror --forget` succeeded though it had named no place](bugs/forget-succeeds-for-another-mirror.md).
 - [fsspec acted on other objects than it was given](bugs/fsspec-acts-on-other-objects-than-it-was-given.md).
 - [A file behind one of fsspec's caches was saved after an exception](bugs/fsspec-cache-saves-after-an-exception.md).
 - [Behind one of fsspec's caches, `exists` took an outage for an absence](bugs/fsspec-cache-takes-an-outage-for-an-absence.md).

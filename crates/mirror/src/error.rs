@@ -40,6 +40,9 @@ pub enum Error {
          source's, delete it there, or run this mirror once with --forget"
     )]
     NotACopy,
+    /// The place to forget has probably been misnamed.
+    #[error("this mirror has no place to forget, but the mirror of {0} has one")]
+    NoPlaceBut(String),
     /// Its name may have been mistyped.
     #[error("the source has nothing in that folder")]
     NoSuchFolder(#[source] keelhaul_model::Error),

@@ -56,6 +56,10 @@ impl Mirror {
 
     /// Removes its place from the destination, so that its next run compares everything.
     pub async fn forget(&self) -> Result<()> {
+        let saved = place::load(&self.dest, &self.route).await?;
+        if let (None, Some((other, _))) = (saved.own, saved.overlapping.into_iter().next()) {
+            return Err(Error::NoPlaceBut(other));
+        }
         place::remove(&self.dest, &self.route).await
     }
 

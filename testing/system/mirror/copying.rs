@@ -84,6 +84,7 @@ async fn parts_share_the_names_and_each_keeps_its_place() {
     east.mirror_once(&west, "--part 1/2 --delete");
     assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
     assert_eq!(west.run("bucket show kh://masters").matches(", part ").count(), 2);
+    east.mirror_fails(&west, "--forget", 1, "no place to forget");
 }
 
 #[tokio::test(flavor = "multi_thread")]
