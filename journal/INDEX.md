@@ -350,6 +350,7 @@
 ### In the catalog
 
 - [A backup forgot the key of a put whose object changed meanwhile](bugs/backup-forgets-the-key-of-a-changing-object.md).
+- [A backup forgot the keys that made and deleted buckets](bugs/backup-forgets-the-keys-of-buckets.md).
 - [One member's bad sector stopped the shard's clock](bugs/bad-sector-stops-the-shards-clock.md).
 - [A retry with a chosen key was applied again after `retention`](bugs/chosen-key-is-forgotten.md).
 - [A gateway that was cut off confirmed puts into a bucket that an override had lost](bugs/cut-off-gateway-writes-to-a-lost-bucket.md).

@@ -199,3 +199,15 @@ async fn a_restore_refuses_a_key_that_its_salvage_shows_though_that_is_dated_ahe
     fresh.restore(backup, generation, &Progress::default()).await.unwrap();
     assert!(matches!(fresh.put("a", ahead, "first").await, Err(Error::KeyExpired)));
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_remembers_the_key_that_deleted_a_bucket() {
+    let (world, mut backup) = (World::start().await, Vec::new());
+    let gateway = world.gateway();
+    gateway.buckets().delete(BUCKET, key("job")).await.unwrap();
+    gateway.buckets().create(BUCKET, new_key()).await.unwrap();
+    gateway.back_up(&mut backup).await.unwrap();
+    let (fresh, _) = world.restore(backup).await;
+    fresh.buckets().delete(BUCKET, key("job")).await.unwrap();
+    fresh.put("a", new_key(), "bytes").await.unwrap();
+}

@@ -55,6 +55,8 @@ impl Progress {
 pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, BackupError> {
     let mut writer = Writer::start(out)?;
     let backup_ms = now_ms();
+    // First, so that none vouches for a change of buckets that the file lacks.
+    copy_space(router, Space::BucketReceipt, &mut writer).await?;
     // Buckets before and after, for those that are deleted or made while objects are read.
     copy_space(router, Space::Bucket, &mut writer).await?;
     // An object that was read while it was private must not be published by later settings.
