@@ -199,3 +199,16 @@ async fn nodes_that_the_backup_never_knew_and_that_still_drain_are_found() {
         .wait_status("they have drained", |it| it["healthy"] == true && it["changes"][0].is_null());
     assert_eq!(count(&mut farm, 0..60, KIB).await, 60);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lock_outlasts_the_restore_of_a_file_that_lacks_its_bucket() {
+    let mut farm = farm(1).await;
+    let too_old = format!("{}/too-old", farm.dir());
+    fs::rename(back_up(&farm), &too_old).unwrap();
+    farm.client.create_bucket("vault").await.unwrap();
+    let backup = back_up(&farm);
+    farm.cluster.run(&["bucket", "set", "kh://vault", "--keep-old=90d", "--lock"]);
+    restore(&mut farm, &too_old);
+    restore(&mut farm, &backup);
+    assert!(farm.client.bucket_settings("vault").await.unwrap().versioning.unwrap().locked);
+}

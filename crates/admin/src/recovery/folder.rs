@@ -13,7 +13,7 @@ use keelhaul_catalog::Backup;
 use keelhaul_node::{Shutdown, config, files};
 use tokio::time::Instant;
 
-use super::pending::{Pending, Stage};
+use super::pending::{Pending, Stage, salvages_since};
 use super::{Ledger, Plan, Recovery, Restraints, open};
 use crate::deploy;
 use crate::local::{self, Cluster};
@@ -73,9 +73,10 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     }
     let (roster, salvage) = (deploy::roster(dir)?.unwrap_or(roster), pending.salvage(dir));
     let file = open(pending.backup.as_ref().unwrap_or(&salvage))?;
-    let salvage = Some(salvage).filter(|it| pending.backup.is_some() && it.exists());
+    let salvages = recovery.backup.as_ref().map(|it| salvages_since(dir, it.map.origin));
+    let salvages = salvages.transpose()?.unwrap_or_default();
     let restraints = Restraints {
-        salvage,
+        salvages,
         begins_closed: pending.begins_closed,
         leaves_island: pending.leaves_island,
     };

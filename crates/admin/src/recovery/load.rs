@@ -23,8 +23,8 @@ use crate::timers::{ISLANDS_RETIREMENT, PROCESS_TIMEOUT, REFRESH, RETIREMENT};
 /// What keeps a load from giving back access that has been withdrawn.
 #[derive(Default)]
 pub struct Restraints {
-    /// Of the catalog that a backup replaces.
-    pub(super) salvage: Option<PathBuf>,
+    /// Of each catalog that there has been since the backup, oldest first.
+    pub(super) salvages: Vec<PathBuf>,
     /// No bucket is to be public.
     pub(super) begins_closed: bool,
     /// Abandoned members may still serve.
@@ -66,7 +66,7 @@ impl Recovery {
         loop {
             file.rewind()?;
             let (mut backup, mut known) = (Backup::inspect(&mut file)?, self.ledger.clone());
-            if let Some(path) = &restraints.salvage {
+            for path in &restraints.salvages {
                 let salvage =
                     backup.heed(open(path)?).with_context(|| path.display().to_string())?;
                 hear_of_map(&mut known, &salvage.map);

@@ -76,3 +76,16 @@ impl Pending {
         Ok(())
     }
 }
+
+/// Those of the generation `origin` and of later ones, in order. The last may lack a bucket that is locked, if
+/// an earlier restore was of a file from before that.
+pub(super) fn salvages_since(dir: &Path, origin: u64) -> anyhow::Result<Vec<PathBuf>> {
+    let successor = |path: &Path| -> Option<u64> {
+        path.file_name()?.to_str()?.strip_prefix("salvage-")?.strip_suffix(".backup")?.parse().ok()
+    };
+    let mut paths =
+        fs::read_dir(dir)?.map(|it| Ok(it?.path())).collect::<anyhow::Result<Vec<_>>>()?;
+    paths.retain(|path| successor(path) > Some(origin));
+    paths.sort_by_key(|path| successor(path));
+    Ok(paths)
+}
