@@ -453,6 +453,7 @@
 - [A client read its token from another folder, and Go never read a new authority](bugs/client-reads-its-files-from-another-folder.md).
 - [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
 - [No client left a gateway that was already slow when it was dialled](bugs/clients-stay-on-a-gateway-that-was-slow-when-dialled.md).
+- [A restore that began closed revived a revoked URL](bugs/closed-restore-revives-a-revoked-url.md).
 - [`cluster up` waited for a root that waited for nodes which it had not started](bugs/cluster-up-waits-for-nodes-it-has-not-started.md). A new wait can close a circle with an old one.
 - [The command's download changed a file's owner](bugs/command-download-changes-the-owner.md).
 - [A client command panicked if its standard error could not be written](bugs/command-panics-when-it-cannot-complain.md).

@@ -138,8 +138,14 @@ async fn a_root_that_has_lost_writes_begins_closed() {
     let (put_back, stolen) = (snapshot(&farm.cluster, 0), farm.token(&["--grant=all:*"]));
     farm.admin(&["revoke", &stolen]);
     publish(&farm, BUCKET, "").await;
+    farm.cluster.run(&["cluster", "add", farm.dir(), "s3"]);
+    let keys = farm.cluster.dir().join("nodes/s3-0/keys.toml");
+    let portal = format!("[[key]]\naccess_key = 'portal'\nsecret_key = '{}'\n", "s".repeat(40));
+    fs::write(&keys, fs::read_to_string(&keys).unwrap() + &portal).unwrap();
     put_back(&farm.cluster);
     assert!(farm.cluster.recover(&[]).contains("every bucket will be made private"));
+    let portal = keelhaul_s3::AccessKey::load(&keys).unwrap().pop().unwrap();
+    assert_refused(&farm, &portal.token.expect("it has the front's new token")).await;
     farm.client = connect(&farm.cluster, |_| {}).0;
     assert_refused(&farm, &stolen).await;
     assert!(!is_public(&farm, BUCKET).await);

@@ -97,6 +97,20 @@ pub fn remove_former_pairs(dir: &Path, folder: &Path) -> anyhow::Result<()> {
     })
 }
 
+/// Has each key that goes by its front's token end with the present token key, though that token is renewed.
+pub(crate) fn pin_keys_to_their_tokens(dir: &Path) -> anyhow::Result<()> {
+    for folder in std::fs::read_dir(dir.join("nodes"))? {
+        let folder = folder?.path();
+        let Ok(token) = files::read(&folder.join("token")) else { continue };
+        change_keys(&folder.join(KEYS), |keys| {
+            keys.iter_mut()
+                .for_each(|key| _ = key.token.get_or_insert_with(|| token.trim().into()));
+            Ok(())
+        })?;
+    }
+    Ok(())
+}
+
 /// Mends a file from before the owner's pair had a token of its own.
 fn give_twin(dir: &Path, keys: &mut [AccessKey]) -> anyhow::Result<()> {
     let owners = AccessKey::derived_from(&owners_token(dir)?).access_key;

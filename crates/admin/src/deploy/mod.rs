@@ -33,6 +33,7 @@ use crate::ledger::Ledger;
 use crate::note;
 pub use bundle::write_bundles;
 pub(crate) use bundle::{ELSEWHERE, MACHINE};
+pub(crate) use front::pin_keys_to_their_tokens;
 pub use front::{add_next_pair, keys_path, remove_former_pairs};
 pub use topology::{Machine, Node, PORTS_PER_NODE, Setting, Topology};
 

@@ -56,6 +56,9 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     let (mut pending, retired) = resume(dir, &mut recovery, cluster.as_ref(), &wishes).await?;
     if pending.done == Stage::Salvaged {
         cluster.iter().try_for_each(|it| it.down(false))?;
+        if pending.begins_closed {
+            deploy::pin_keys_to_their_tokens(dir)?;
+        }
         if pending.replaces_token_key {
             (wishes.replace_token_key)(dir)?;
         }
