@@ -467,8 +467,8 @@
 - [An S3 request that is held up can commit after its resend has failed for certain](bugs/delayed-s3-request-commits-after-a-definite-resend.md).
 - [A delete that was reported as a definite failure took effect later](bugs/delete-reported-as-failed-takes-effect.md).
 - [A deleted name returned at a mirror's destination](bugs/deleted-name-returns-at-a-mirrors-destination.md).
-- [A download refused `/dev/fd/3`, and a folder that was typed in another case](bugs/download-refuses-places-that-were-typed.md).
 - [A folder's marker at the destination stopped a mirror with `--delete`](bugs/destinations-folder-marker-stops-a-mirror.md).
+- [A download refused `/dev/fd/3`, and a folder that was typed in another case](bugs/download-refuses-places-that-were-typed.md).
 - [A download to `/dev/stdout` replaced the file behind it, and then the link](bugs/download-replaces-dev-stdout.md).
 - [`mv` and `sync --delete` lost files on a drive that ignores case](bugs/drive-that-ignores-case-loses-files.md).
 - [An edit that kept a file's time was saved torn, and `mv` removed the file](bugs/edit-that-keeps-the-mtime-is-lost-by-mv.md).

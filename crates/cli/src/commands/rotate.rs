@@ -134,7 +134,8 @@ impl Root {
                 let new = files::read(&public)?;
                 (self.let_go)(dir, &new)?;
                 self.trust(dir, &new)?;
-                Ok(fs::remove_dir_all(next)?)
+                fs::remove_dir_all(next)?;
+                Ok(files::sync_folder(dir)?)
             }
         }
     }
