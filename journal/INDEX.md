@@ -448,6 +448,7 @@
 ### In the clients and commands
 
 - [`apply` vouched for disks that it had never seen](bugs/apply-vouches-for-disks-that-it-never-saw.md).
+- [Bundles left out nodes that were removed and still drained](bugs/bundles-leave-out-nodes-that-drain.md).
 - [Copies, large uploads and Go calls did not keep to their timeouts](bugs/calls-outlast-or-waste-their-timeouts.md).
 - [A change gave up waiting when one request for the status timed out](bugs/change-gives-up-on-one-late-status.md).
 - [A client read its token from another folder, and Go never read a new authority](bugs/client-reads-its-files-from-another-folder.md).

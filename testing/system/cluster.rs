@@ -466,6 +466,17 @@ fn a_machine_that_restarts_its_nodes_follows_its_bundle() {
 }
 
 #[test]
+fn a_bundle_renews_the_files_of_a_node_that_may_still_drain() {
+    let (machines, generate) = three_machines();
+    generate(&machines, &[]);
+    machines.run("rotate certificates farm");
+    generate(&machines, &[("gateway-{0..1}", "gateway-0"), ("m{1..2}", "m1")]);
+    let read =
+        |home| fs::read(machines.0.path().join(home).join("nodes/gateway-1/node.pem")).unwrap();
+    assert!(read("bundles/m2") == read("farm"));
+}
+
+#[test]
 fn a_restart_does_not_go_by_the_health_of_another_cluster() {
     let (cluster, (machines, generate)) = (Cluster::builder().serve(), three_machines());
     generate(&machines, &[("storage-", "disk-")]);

@@ -32,8 +32,13 @@ pub fn write_bundles(topology: &Topology, dir: &Path, out: &Path) -> anyhow::Res
             nodes: topology.nodes.iter().filter(|node| node.machine == *name).cloned().collect(),
             ..Topology::default()
         };
-        for node in &share.nodes {
-            let (from, to) = (node_dir(dir, &node.name), node_dir(&bundle, &node.name));
+        // A node that has been removed may still drain, and then needs a new generation or authority too.
+        let present = fs::read_dir(bundle.join("nodes")).into_iter().flatten().flatten();
+        let removed = present.filter_map(|it| it.file_name().into_string().ok()).filter(|name| {
+            topology.nodes.iter().all(|node| node.name != *name) && node_dir(dir, name).exists()
+        });
+        for name in removed.chain(share.nodes.iter().map(|node| node.name.clone())) {
+            let (from, to) = (node_dir(dir, &name), node_dir(&bundle, &name));
             copy_files(&from, &to).with_context(|| format!("cannot copy {}", from.display()))?;
         }
         let units = share.nodes.iter().map(|it| format!("keelhaul-{}@{}\n", it.role, it.name));
