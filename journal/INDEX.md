@@ -569,6 +569,7 @@
 - [A repeated `finish` failed for certain, though it was saved](bugs/repeated-finish-is-called-a-failure.md).
 - [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
+- [`admin restart` could succeed with every front dead](bugs/restart-leaves-every-front-dead.md).
 - [Restarts went by another cluster's health, an old bundle, or too short a wait](bugs/restarts-go-by-the-wrong-facts.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).

@@ -477,6 +477,22 @@ fn a_bundle_renews_the_files_of_a_node_that_may_still_drain() {
 }
 
 #[test]
+fn a_restart_stops_at_a_front_that_does_not_come_back() {
+    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "s3"]);
+    let status = cluster.run(&["cluster", "status", cluster.dir().to_str().unwrap(), "--json"]);
+    let front = serde_json::from_str::<serde_json::Value>(&status).unwrap()["fronts"][0].take();
+    let front: keelhaul_lab::NodeStatus = serde_json::from_value(front).unwrap();
+    wait_until("the front is ready", || front.is_ready());
+    let with = format!("--with=[ $ROLE != s3 ] || kill -STOP {}", front.pid.unwrap());
+    let mut restart = cluster.command();
+    restart
+        .args(["admin", "restart", "--from=s3-0", &with])
+        .arg(cluster.dir().join("topology.toml"));
+    assert!(refusal(&mut restart).contains("s3-0 has not come back"));
+}
+
+#[test]
 fn a_restart_does_not_go_by_the_health_of_another_cluster() {
     let (cluster, (machines, generate)) = (Cluster::builder().serve(), three_machines());
     generate(&machines, &[("storage-", "disk-")]);

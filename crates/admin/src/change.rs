@@ -2,17 +2,18 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use anyhow::{Context, bail, ensure};
 use keelhaul_client::Client;
 use keelhaul_keeper::Roster;
 use keelhaul_keeper::status::{NodeReport, Report};
-use keelhaul_node::{Role, files};
+use keelhaul_node::{Role, files, http};
 
 use crate::deploy::{self, Node, Topology};
 use crate::ledger::Ledger;
 use crate::note;
-use crate::timers::REFRESH;
+use crate::timers::{ANSWER_TIMEOUT, PROCESS_TIMEOUT, REFRESH};
 
 /// Which missing objects a change may end with.
 #[derive(Clone, Copy)]
@@ -322,7 +323,22 @@ pub async fn restart_in_turn(
         await_healthy(client, topology).await?;
         let names: Vec<_> = batch.iter().map(|node| node.name.as_str()).collect();
         note!("restarting {}", names.join(" "));
+        // The cluster's health says nothing of fronts and mirrors.
+        let is_ready = |node: &Node| {
+            http::get(
+                topology.machine(node).address(node.metrics_port()),
+                "/readyz",
+                ANSWER_TIMEOUT,
+            )
+            .is_ok()
+        };
+        let watched = batch.iter().find(|node| node.role.is_client() && is_ready(node));
         restart(batch)?;
+        let began = Instant::now();
+        while let Some(node) = watched.filter(|node| !is_ready(node)) {
+            ensure!(began.elapsed() < PROCESS_TIMEOUT, "{} has not come back", node.name);
+            tokio::time::sleep(REFRESH / 4).await;
+        }
     }
     await_healthy(client, topology).await
 }
