@@ -46,7 +46,7 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
         return Err(Error::NotEmpty);
     }
     let mut log = DiskLog::open(&folder)?;
-    if is_unused_and_of_other_members(config, &log)? {
+    if is_unused_and_of_other_members(config, &folder, &log)? {
         drop(log);
         folder.set_aside_for_good().map_err(DiskError::from)?;
         log = DiskLog::open(&folder)?;
@@ -76,22 +76,27 @@ pub fn create(config: &Config) -> Result<RocksStore, Error> {
 
 /// Whether the folder is of this shard as it was with other members, and has never been given a key. That
 /// is how a recovery leaves it, if the operator replaces a machine while it waits.
-fn is_unused_and_of_other_members(config: &Config, log: &DiskLog) -> Result<bool, Error> {
+fn is_unused_and_of_other_members(
+    config: &Config,
+    folder: &std::sync::Arc<disk::Folder>,
+    log: &DiskLog,
+) -> Result<bool, Error> {
     if !log.owner().is_some_and(|it| config.differs_only_in_members(&it)) {
         return Ok(false);
     }
     let stored = log.stored()?;
-    if stored.state.trimmed.index > 0 || !stored.state.is_intact {
+    if !stored.state.is_intact {
         return Ok(false);
     }
     let is_own = |effect: &Effect| matches!(effect, Effect::Put(key, _) if key == HISTORY_KEY);
-    for index in 1..=stored.last_index {
+    for index in stored.state.trimmed.index + 1..=stored.last_index {
         let effects = member::effects_of(&log.read(index, index + 1, u64::MAX)?[0].data);
         if !effects.is_some_and(|all| all.iter().all(is_own)) {
             return Ok(false);
         }
     }
-    Ok(true)
+    let store = RocksStore::open_current(folder, Memory::UNSERVED, stored.state.trimmed.index > 0)?;
+    Ok(store.has_no_key_but(HISTORY_KEY)?)
 }
 
 /// Blocks until a member that has stopped has closed its files, or `limit` has passed, and says which.

@@ -191,6 +191,11 @@ async fn a_new_shard_can_be_given_other_members_until_it_has_keys() {
             .for_each(|it| drop(scope.spawn(move || install(cluster, owners, &it))));
     });
     wait_until("the new members have met", || cluster.node("catalog-0-0").is_ready());
+    // A start writes its store out, and the next ticks then trim its log.
+    cluster.terminate("catalog-0-0");
+    cluster.start_node("catalog-0-0");
+    wait_until("it is back", || cluster.node("catalog-0-0").is_ready());
+    std::thread::sleep(Duration::from_secs(4));
     assert!(create_among_others());
 }
 

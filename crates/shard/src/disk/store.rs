@@ -210,6 +210,13 @@ impl RocksStore {
         Ok(read_applied(&self.db, ReadTier::Persisted)?.position.index)
     }
 
+    pub(crate) fn has_no_key_but(&self, own: &[u8]) -> Result<bool, DiskError> {
+        let mut rows = self.db.iterator(rocksdb::IteratorMode::Start);
+        let other =
+            rows.find(|row| !row.as_ref().is_ok_and(|it| [own, APPLIED_KEY].contains(&&*it.0)));
+        Ok(other.transpose()?.is_none())
+    }
+
     /// Adds `rows`, which must be in order, as one table file and not through the log. It is for
     /// filling the store of a member that has never run, so that a large shard can be measured.
     pub fn load(&self, rows: impl IntoIterator<Item = (Bytes, Bytes)>) -> Result<(), DiskError> {
