@@ -365,7 +365,16 @@ fn p1_b_a_member_with_a_new_folder_is_waited_for_and_cannot_take_its_old_port_ba
 fn p1_b_giving_up_a_sound_node_does_not_cover_what_old_copies_of_other_disks_lack() {
     let cluster = Harness::start(Cluster::builder().storage(4));
     let copies = OLD.map(|node| keelhaul_lab::folders::copy_disk(&cluster, node));
-    cluster.fill("kept", 200);
+    // For a moment, gateways pass over the groups of a node that has just restarted.
+    for round in 0.. {
+        cluster.fill(&format!("kept/{round}"), 200);
+        let status = cluster.wait_status("it is healthy", |it| it["healthy"] == true);
+        let sound = status["nodes"].as_array().unwrap().iter().find(|it| it["name"] == "storage-3");
+        if sound.unwrap()["chunks"].as_u64().unwrap() + 10 < status["chunks"].as_u64().unwrap() {
+            break;
+        }
+        assert!(round < 20, "every chunk has a copy on storage-3");
+    }
     OLD.iter()
         .zip(copies)
         .for_each(|(node, it)| keelhaul_lab::folders::put_back(&cluster, node, it));
