@@ -703,6 +703,7 @@
 ### Testing and measuring
 
 - [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
+- [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
 
 ## Replaced
 

@@ -114,6 +114,10 @@ class Examples(PrefixCase):
         said = self.tool(ROOT / "examples/live/dash.py", f"kh://{self.bucket}/news/")
         medians = dict(re.findall(r"(\w+): median (\d+)", said))
         self.assertLess(int(medians["following"]), int(medians["waiting"]) - 200, said)
+        # A late player skips segments, so it would not miss one. Each has played over three.
+        for number in range(1, 4):
+            url = f"kh://{self.bucket}/news/chunk-stream0-{number:05}.m4s"
+            self.assertEqual(self.tool("keelhaul", "cat", "--wait=1m", "--range=4-7", url), "styp")
 
     def test_a_master_is_transcoded_during_its_upload(self):
         self.tool(ROOT / "examples/live/transcode.sh", f"kh://{self.bucket}/")

@@ -31,11 +31,11 @@ async def prepare(load: Any) -> None:
         await run({}, "bucket", "set", f"kh://{bucket}", "--log-to", log)
 
     def record(link: Any, number: int, op: str, request: Any, start: float, answer: Any) -> None:
-        """Only a request whose answer has come is known to have been read."""
+        """Only a request whose answer has come is known to have arrived."""
         code = getattr(answer, "code", "OK")
-        is_read = code not in ("Lost", "Cancelled", "Busy", "Draining")
+        is_answered = code not in ("Lost", "Cancelled")
         is_ours = op in OPERATIONS and link.token != load.scene["neighbour"]
-        if is_read and is_ours and request[1] in logged_buckets(load.scene):
+        if is_answered and is_ours and request[1] in logged_buckets(load.scene):
             op = "put_part" if op == "put" and 15 in request else op
             has_version = code == "OK" and op in ("put", "head", "copy", "delete", "follow")
             load.record(
@@ -103,13 +103,15 @@ def judge_log(log: Line, judge: Any) -> None:
     records = collections.defaultdict(list)
     for request, *told in log["records"]:
         records[request].append(told)
+    # It would cover every later request. Only a clock that has changed leaves an end unknown.
+    for _, gateway, _, _, until in log["gaps"]:
+        has_leapt = last_leap(gateway, judge) > 0
+        judge.check([182], until < math.inf or has_leapt, f"a gap has no end: at {gateway}", log)
     for line in (it for it in judge.lines["asked"] if it["end"] < log["start"]):
         found, is_native = records[line["request"]], "gateway" in line
         what = f"{'a native' if is_native else 'an S3'} {line['op']}"
-        # A front reports a refusal afterwards, and only if it reaches a gateway.
-        if line["op"] != "s3_refusal" or not judge.is_excused(line, line["via"]):
-            is_shown = found or any(is_inside(line, it, judge) for it in log["gaps"])
-            judge.check([182], is_shown, f"{what} is neither in the log nor in a gap", line)
+        is_shown = found or any(is_inside(line, it, judge) for it in log["gaps"])
+        judge.check([182], is_shown, f"{what} is neither in the log nor in a gap", line)
         if found and is_native:
             op, name, result, version, gateway = found[0]
             told = (len(found), op, name, result.replace("_", ""), gateway)
@@ -119,6 +121,12 @@ def judge_log(log: Line, judge: Any) -> None:
     first_fault = min((it["start"] for it in judge.faults if it["start"] > began(judge)), default=0)
     for line in (it for it in judge.lines["asked"] if it["end"] < first_fault - 3):
         judge.check([182], records[line["request"]], "a record was lost with no fault", line)
+
+
+def last_leap(gateway: str, judge: Any) -> float:
+    """When it was back from the last change of its clock, or 0."""
+    leaps = (it for it in judge.faults if it["kind"] == "wrong-clock" and gateway in it["nodes"])
+    return float(max((it["end"] for it in leaps), default=0))
 
 
 def began(judge: Any) -> float:
@@ -132,6 +140,8 @@ def is_inside(line: Line, gap: list[Any], judge: Any) -> bool:
     if "gateway" not in line:
         shifts += [-240, -30, 30, 240] * any(it["kind"] == "wrong-clock" for it in judge.faults)
         late = 10 * (line["op"] == "s3_refusal")
+    if until == math.inf and line["start"] > last_leap(gateway, judge):
+        return False
     return (bucket, gateway) == (line["bucket"], line.get("gateway", gateway)) and any(
         since - SLACK_S < line["end"] + late + line["clock"] + it
         and line["start"] + line["clock"] + it < until + SLACK_S

@@ -153,9 +153,13 @@ async def reach_a_quota(load: Any) -> None:
         await asyncio.sleep(3)
         await expect({"OK", "Superseded"}, "put", "a", first, bytes(3000))
         await expect({"OK"}, "get", "a")
-        await expect({"OK"}, "set", "a", {5: {4: "text/plain"}})
+        await expect({"OK"}, "set", "a", {5: {6: {2: {1: "s3:tagging", 2: "a=b"}}, 8: True}})
+        # This one would add a version, so a quota could be passed without bound (C4).
+        await expect({"StorageFull"}, "set", "a", {5: {4: "text/plain"}})
         await expect({"OK"}, "delete", "a")
-        await expect({"OK"}, "set", "a", {5: {1: version}})
+        if not (entries := await list_versions(load, bucket.name, "a")):
+            raise Dropped
+        await expect({"OK"}, "set", "a", {5: {1: version, 2: entries[0]["version"]}})
         await expect({"StorageFull"}, "copy", "new", {6: bucket.name, 7: "b"})
         await expect({"StorageFull"}, "create_multipart", "new")
         await expect({"StorageFull"}, "put", "new", {10: Fixed(1)}, b"live")
@@ -175,6 +179,7 @@ async def reach_a_quota(load: Any) -> None:
 async def undo_a_mistake(load: Any) -> None:
     """The command is killed part of the way, and is run again until it succeeds."""
     bucket, names = Bucket(load, "undo"), [f"show/{it}" for it in range(16)]
+    failures: list[str] = []
 
     async def put(name: str, text: str) -> None:
         await bucket.must("put", name, {5: {1: f"text/{text}"}}, f"{text} {name}".encode())
@@ -184,14 +189,16 @@ async def undo_a_mistake(load: Any) -> None:
         found = data and (data.decode(), decode(decode(head or b"").get(5, b"")).get(1))
         right = text and (f"{text} {name}", f"text/{text}".encode())
         what = f"after undo -r, {name} is {found}, and not {right}"
-        load.claim([158], found == right, what, needs_true_clocks=True)
+        load.claim([158], found == right, what)
 
     async def undo(within: float, *options: str) -> bool:
-        with contextlib.suppress(Error, TimeoutError):
+        try:
             async with asyncio.timeout(within):
                 await bucket.run("undo", "-r", f"{bucket.url}/show", f"--since={since}", *options)
-                return True
-        return False
+        except (Error, TimeoutError) as error:
+            failures.append(str(error))
+            return False
+        return True
 
     with contextlib.suppress(Dropped, Error):
         await bucket.make("--keep-old=1d")
@@ -212,8 +219,8 @@ async def undo_a_mistake(load: Any) -> None:
             await put(name, "later")
         await undo(random.uniform(0.01, 0.1))
         start, is_done = now(), await undo(45) or await undo(45) or await undo(45)
-        timing = {"start": start, "via": "", "needs_true_clocks": True}
-        load.claim([158], is_done, "undo -r has failed three times", **timing)
+        what = f"undo -r has failed three times: {failures[-1:]}"
+        load.claim([158], is_done, what, start=start, via="")
         due = dict.fromkeys(names, "good") | {"show/new": "later", "shows": "later"}
         for name in [*due, "show/gone"] * is_done:
             await expect(name, due.get(name))

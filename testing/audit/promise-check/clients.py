@@ -22,7 +22,7 @@ from typing import ClassVar
 from content import body
 from wire import BLOCK, NOTE, Connection, Error, Fixed, crc64, decode, encode, fields, info, new_key
 
-CONDITIONS = {"absent": 1, "present": 2, "version": 3, "not_version": 4}
+CONDITIONS = {"absent": 1, "present": 2, "version": 3, "not_version": 4, "absent_since": 6}
 
 
 def delivered(call, data, start=0):

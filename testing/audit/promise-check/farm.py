@@ -17,6 +17,7 @@ import time
 import tomllib
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 CLIENTS = "10.77.0.254"
 PORTS = {"gateway": 7400, "storage": 7410, "catalog": 7420, "keeper": 7430, "s3": 9000}
@@ -301,10 +302,31 @@ class Farm:
             "".join(f"{key} = {inline(it)}\n" for key, it in topology.items())
         )
         shell(self.program, "generate", self.root / "topology.toml", self.dir)
+        self.adopt_configs()
+
+    def adopt_configs(self) -> None:
         self.token = tomllib.loads((self.dir / "client.toml").read_text())["token"]
         for config in (it.home / "client.toml" for it in self.all("s3")):
             if "timeout" not in config.read_text():
                 config.write_text(f'{config.read_text()}timeout = "{CLIENT_TIMEOUT}"\n')
+
+    def issue_credentials(self) -> dict[str, Any]:
+        """The clients' tokens, keys and config. They last until the token key is replaced."""
+
+        def token(tenant: str, grant: str) -> str:
+            options = f"--tenant={tenant}", f"--grant={grant}"
+            return str(shell(self.program, "token", self.dir, *options)).strip()
+
+        config = self.dir / "load.toml"
+        config.write_text(f'{(self.dir / "client.toml").read_text()}timeout = "{CLIENT_TIMEOUT}"\n')
+        return {
+            **tomllib.loads((self.nodes["s3-0"].home / "keys.toml").read_text())["key"][0],
+            "token": self.token,
+            "reader": token("default", "read:*"),
+            "writer": token("default", "write:*"),
+            "neighbour": token("neighbour", "all:*"),
+            "config": config,
+        }
 
     def retire(self, nodes):
         self.nodes = {name: it for name, it in self.nodes.items() if it not in nodes}

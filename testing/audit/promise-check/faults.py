@@ -528,11 +528,14 @@ class Nemesis:
         """The command is run while the shard is down, and the gateways sleep through its return."""
         command = self.farm.command("admin", "resume-collection", "--timeout=2s")
         with self.later_writes_given_up() as members:
-            with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL):
+            with subprocess.Popen(
+                command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+            ) as process:
                 self.hold(1)
                 self.struck += (gateways := self.farm.all("gateway"))
                 for node in gateways:
                     node.signal(signal.SIGSTOP)
+            self.claim([100], process.returncode, "collection was resumed while a shard was down")
             for node in members:
                 node.put_snapshot_back()
                 node.start()

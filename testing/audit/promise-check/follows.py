@@ -6,14 +6,14 @@ from typing import Any
 from content import digest
 
 Line = dict[str, Any]
-RESUMED_WITHIN_S, WAIT_S = 30, 8  # O-167, and how long each follower asks to wait.
+WAIT_S = 8  # How long each follower asks to wait.
 # After the end of all uploads. The rig's `abandon_after` and `grace` are within it too.
 ENDED_WITHIN_S = 60
 
 
 class Follows:
     def __init__(self, lines: list[Line], judge: Any) -> None:
-        self.lines, self.check, self.excuses = lines, judge.check, judge.is_excused
+        self.lines, self.check, self.is_unpromised = lines, judge.check, judge.is_unpromised
         self.uploads = [it for it in lines if it["op"] == "upload"]
         self.saved = [it for it in self.uploads if it["code"] == "OK"]
 
@@ -21,9 +21,19 @@ class Follows:
         for line in self.lines:
             getattr(self, f"judge_{line['op']}")(line)
 
-    def is_excused(self, *lines: Line) -> bool:
+    def has_met_worse(self, *lines: Line) -> bool:
+        """Worse than one node's loss. A request by HTTP also ends with its own front."""
         span = {"start": min(it["start"] for it in lines), "end": max(it["end"] for it in lines)}
-        return any(self.excuses(span, via) for it in lines for via in [None, *it["vias"]])
+        fronts = [via for it in lines if it["by"] == "http" for via in it.get("vias", [])]
+        fronts += [front for it in lines for front in it.get("fronts", [])]
+        return any(self.is_unpromised(span, it) for it in [None, *fronts])
+
+    def is_overtaken(self, line: Line) -> bool:
+        """A front refuses a PUT that ends after a later one through the same URL has been saved."""
+        return line["code"] == "409" and any(
+            it["by"] == "http" and it["vias"] == line["vias"] and it["end"] > line["start"]
+            for it in self.committed_by(line["end"])
+        )
 
     def committed_by(self, at: float) -> list[Line]:
         """The uploads that may have been."""
@@ -35,8 +45,8 @@ class Follows:
         if line.get("fate") in ("cancelled", "killed"):
             promise = 176 if line["by"] == "exec" else 44
             self.check([promise], line["code"] != "OK", f"{what} failed, and was saved", line)
-        elif line["by"] not in ("plain", "native") and not self.is_excused(line):
-            has_result = line["code"] in ("OK", "ConditionFailed")
+        elif line["by"] not in ("plain", "native") and not self.has_met_worse(line):
+            has_result = line["code"] in ("OK", "ConditionFailed") or self.is_overtaken(line)
             self.check([85], has_result, f"{what} failed: {line.get('why')}", line)
         is_sound = line["code"] not in ("WrongPrefix", "Invalid", "ChecksumMismatch", "Internal")
         self.check([47], is_sound, f"{what} got {line['code']}: {line.get('why')}", line)
@@ -60,7 +70,7 @@ class Follows:
                 )
 
     def judge_flush(self, line: Line) -> None:
-        if line["waited_for"] and not self.is_excused(line, *self.uploads):
+        if line["waited_for"] and not self.has_met_worse(line, *self.uploads):
             self.check(
                 [172] + [174] * line["is_beside_a_stall"],
                 not line["behind"],
@@ -80,6 +90,8 @@ class Follows:
         is_sound = sources and code not in ("BadBlock", "Violation", "Internal", "Invalid")
         self.check([6, 169], is_sound, f"{what} gave bytes of no one upload: {code}", line)
         self.judge_freshness(line, what)
+        is_http = line["by"] == "http"  # It has no empty range, and can only cut an answer short.
+        is_short = any(it["size"] < line["offset"] + is_http for it in self.uploads)
         if code == "OK":
             is_whole = any(
                 it in sources and it["size"] == end and self.agree(it, line)
@@ -87,9 +99,7 @@ class Follows:
             )
             self.check([170], is_whole, f"{what} ended well without the saved bytes", line)
             self.check([173], True, "")
-        elif code == "BadRange":
-            slack = line["by"] == "http"  # HTTP has no empty range.
-            is_short = any(it["size"] < line["offset"] + slack for it in self.uploads)
+        elif code == "BadRange" or is_http and is_short and (code, line["bytes"]) == ("Lost", 0):
             self.check([170], is_short, f"{what} was refused its range", line)
         elif code == "NotFound":
             has_waited = line["end"] - line["start"] >= WAIT_S
@@ -102,20 +112,16 @@ class Follows:
         return len({it["version"] for it in (upload, follow) if "version" in it}) < 2
 
     def judge_failure(self, line: Line, sources: list[Line], what: str) -> None:
-        is_excused = self.is_excused(line, *self.uploads)
+        has_met_worse = self.has_met_worse(line, *self.uploads)
         last = max(it["end"] for it in self.uploads)
-        if not is_excused:
+        if not has_met_worse:
             is_prompt = line["end"] < last + ENDED_WITHIN_S
             self.check([177], is_prompt, f"{what} outlasted its upload: {line['code']}", line)
-        is_due = all(
-            it in self.saved and not it.get("shares_key") and line["offset"] < it["size"]
-            for it in sources
-        )
-        # No fault excuses this one, since the writer cannot have been away for long enough.
-        is_denied = line["code"] == "UploadAborted" and all(
-            it["end"] - it["start"] < RESUMED_WITHIN_S for it in sources
-        )
-        may_be_gone = len(self.uploads) > 1 and line["code"] != "UploadAborted"  # X15
-        if is_due and (is_denied or not is_excused and not may_be_gone):
+        # This is an answer about a live upload, so it must be true whatever the faults.
+        is_denied = line["code"] == "UploadAborted"
+        sources = [it for it in sources if not (is_denied and it["by"] == "plain")]
+        # Of the calls that share a key, all get the result, and only one has its bytes saved.
+        is_due = all(it in self.saved and not it.get("shares_key") for it in sources)
+        if is_due and (is_denied or not has_met_worse):
             failure = f"{what} got {line['code']}, and its upload was saved"
-            self.check([173], False, f"{failure}: by {sources[0]['by']}, {line.get('why')}", line)
+            self.check([173], False, f"{failure}: {line.get('why')}", line)

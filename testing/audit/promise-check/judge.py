@@ -20,6 +20,7 @@ from types import SimpleNamespace
 from access import judge_log
 from content import digest
 from follows import Follows
+from ledgers import Ledger
 from lives import Life
 from mirrors import judge_mirror
 
@@ -48,9 +49,6 @@ EXITS = {"NotFound": 3, "ConditionFailed": 4, "KeyReused": 4}
 THROUGH = {"native": [], "s3": [105], "command": [115], "python": [119], "go": [119]}
 LIBRARIES = ("command", "python", "go")
 ABSENT = SimpleNamespace(version=None, size=None, content=None, crc=None, writer=None)
-SLACK_BYTES = (
-    32 << 20
-)  # What a gateway may have beyond its budget: its program and its allocator's slack (X20).
 
 
 def holds(cond, state):
@@ -139,6 +137,9 @@ class Judge:
         lives = sorted(self.lines["life"], key=lambda it: it["name"])
         for _, life in itertools.groupby(lives, lambda it: it["name"]):
             Life(list(life), self.check).judge()
+        owned = sorted(self.lines["owner"], key=lambda it: it["bucket"])
+        for _, calls in itertools.groupby(owned, lambda it: it["bucket"]):
+            Ledger(self.check).judge(list(calls))
         broadcasts = sorted(self.lines["live"], key=lambda it: it["name"])
         for _, broadcast in itertools.groupby(broadcasts, lambda it: it["name"]):
             Follows(list(broadcast), self).judge()
@@ -163,8 +164,11 @@ class Judge:
                 )
             self.broken[tuple(sorted(set(promises))), kind].append(details)
 
-    def is_excused(self, line, node=None):
-        """Whether more than one node was in trouble during a call, or the very one that it had to use."""
+    def is_unpromised(self, line, node=None):
+        """Whether more than one node was in trouble during a call, or the very one that it had to use.
+
+        No promise says that such a call succeeds. A limit that the documents state is never a reason.
+        """
         return (
             any(
                 (not it["mild"] or node in it["nodes"])
@@ -220,7 +224,9 @@ class Judge:
         write = SimpleNamespace(
             **dict.fromkeys(["cond", "size", "content", "source", "doomed"]) | line, lines=lines
         )
-        write.first, write.is_dead = line, not live
+        # Its checkpoint has expired, which settles the attempts that are in doubt (O-14, O-167).
+        has_expired = write.how == "live" and any(it["code"] == "UploadNotFound" for it in lines)
+        write.first, write.is_dead = line, not live or has_expired
         write.code, write.result = line["code"] if results else None, line.get("result", {})
         write.start, write.end = (
             min(it["start"] for it in live or lines),
@@ -258,6 +264,8 @@ class Judge:
             )
         if write.doomed:
             self.check([write.doomed], write.code != "OK", f"a {what} succeeded", line)
+        elif has_expired:
+            self.check([32, 34], not results, f"a {what} got UploadNotFound and a result", line)
         elif write.keyed and any(it["outcome"] == "unknown" for it in lines):
             is_aborted = write.how == "parts-and-abort" and any(
                 it["code"] == "UploadNotFound" for it in lines
@@ -702,15 +710,8 @@ class Judge:
                 self.check([76], slow <= len(times) / 100, what, fault)
 
     def judge_the_rest(self):
-        wrong_clocks = [
-            it["start"]
-            for it in self.faults
-            if it["kind"] == "wrong-clock" and it["nodes"][0].startswith("gateway")
-        ]
         for line in self.lines["claim"]:
-            if line.get("needs_true_clocks") and any(it < line["end"] for it in wrong_clocks):
-                continue  # X33
-            if "start" not in line or not self.is_excused(line, line["via"]):
+            if "start" not in line or not self.is_unpromised(line, line["via"]):
                 kind = re.sub(r"\d[\d.]*|\[.*?\]|'.*?'", "_", line["what"])[:110].replace(
                     ": ", ", "
                 )
@@ -731,7 +732,7 @@ class Judge:
             if line["role"] == "gateway":
                 self.check(
                     [12, 71, 73] + [181] * bool(line["hosted"]),
-                    line["real"] <= line["limit"] + line["hosted"] + SLACK_BYTES,
+                    line["real"] <= line["limit"] + line["hosted"],
                     f"a gateway's real memory is over its budget: {line}",
                     line,
                 )
@@ -744,7 +745,7 @@ class Judge:
             if it["by"] != "native"
             and it["limit"] > 10
             and not it.get("doomed")
-            and not self.is_excused(it, it.get("via"))
+            and not self.is_unpromised(it, it.get("via"))
         ]
         has_failed = lambda it: it["code"] not in ANSWERS and it["code"] != "501 NotImplemented"
         reads = [it for it in own if it["t"] != "write"]
@@ -758,14 +759,16 @@ class Judge:
                 ),
                 {},
             )
+            is_hidden = line["t"] == "write" or line["by"] in LIBRARIES
             promises = (
-                [85 if line["t"] == "write" else 83]
+                [85] * is_hidden
+                + [83] * (line["t"] != "write" and (is_often or not has_failed(line)))
                 + [86] * (86 in fault.get("promises", []))
                 + [111] * (line["by"] == "s3")
             )
             self.check(
                 promises,
-                not has_failed(line) or line["t"] != "write" and not is_often,
+                not has_failed(line) or not (is_hidden or is_often),
                 f"a call of the {line['by']} client failed during {fault.get('kind')}: {line['code']} {line.get('why')}",
                 line,
             )
@@ -796,6 +799,7 @@ class Judge:
         for kind, whose in {
             "call": "the faults' own",
             "life": "kept versions",
+            "owner": "sole owners",
             "live": "live",
             "asked": "logged",
         }.items():
@@ -878,19 +882,31 @@ def doctor(lines):
     uploads = collections.Counter(it["name"] for it in lines if it.get("op") == "upload")
     calm = min(it["start"] for it in lines if it["t"] == "fault")
     live = lambda op: lambda it: it["op"] == op and uploads[it["name"]] == 1 and it["end"] < calm
-    followed = lambda it: live("follow")(it) and it["code"] == "OK" and it["bytes"] > 8
+    followed = lambda it: live("follow")(it) and is_whole(it)
+    shared = {it["name"] for it in lines if it.get("shares_key")}
+    is_whole = lambda it: it["op"] == "follow" and it["code"] == "OK" and it["bytes"] > 8
+    has_rival = lambda it: (
+        is_whole(it) and it["end"] < calm and uploads[it["name"]] > 1 and it["name"] not in shared
+    )
     is_cut = lambda it: it["op"] == "follow" and it["code"] == "UploadAborted" and it["bytes"] > 8
     is_head = lambda it: live("head")(it) and it["code"] == "OK"
     is_waited_for = lambda it: live("flush")(it) and it["waited_for"]
     records = lambda lie: lambda it: it | {"records": lie(it["records"])}
     op = lambda op: lambda it: it["op"] == op
+    owned = lambda op: lambda it: it["op"] == op and it.get("got")
+    shorten = lambda it: it | {"got": it["got"][:-1]}
     lies = [
+        (208, "an owner's lost version", "owner", owned("versions"), shorten),
+        (215, "an owner's feed without a change", "owner", owned("feed"), shorten),
+        (457, "an owner's list without a name", "owner", owned("list"), shorten),
+        (4, "an owner's repeat that is refused", "owner", owned("replay"), change(code="Invalid")),
         (169, "a follow with a wrong byte", "live", is_cut, change(sha="0")),
         (170, "a good end with no commit", "live", is_cut, change(code="OK")),
         (170, "a good end before the commit", "live", followed, change(start=0, end=1)),
         (170, "a short follow", "live", followed, change(bytes=0)),
         (171, "a head that sees a live upload", "live", is_head, change(start=0, end=1)),
         (172, "a flush that is held back", "live", is_waited_for, change(behind=[["go", 0]])),
+        (173, "a follow that fails beside a rival", "live", has_rival, change(code="VersionGone")),
         (173, "a follow that denies a commit", "live", followed, change(code="UploadAborted")),
         (
             176,
@@ -901,6 +917,13 @@ def doctor(lines):
         ),
         (179, "a cache that is too large", "memory", lambda it: it["hits"], change(cached=1 << 40)),
         (182, "a log without a record", "log", bool, records(lambda it: it[1:])),
+        (
+            182,
+            "a gap with no end",
+            "log",
+            bool,
+            lambda it: it | {"gaps": [*it["gaps"], ["", "", "missing", 0, math.inf]]},
+        ),
         (183, "a record that is there twice", "log", bool, records(lambda it: it * 2)),
         (187, "a copy with other metadata", "mirror", op("copy"), change(marks={})),
         (
@@ -1003,6 +1026,13 @@ def doctor(lines):
             "feed",
             lambda it: it["changes"] and it["reader"] != "live",
             lambda it: it | {"changes": it["changes"][1:]},
+        ),
+        (
+            12,
+            "a gateway a byte over its budget",
+            "memory",
+            lambda it: it["role"] == "gateway",
+            lambda it: it | {"real": it["limit"] + it["hosted"] + 1},
         ),
         (72, "a gateway over its budget", "memory", bool, change(granted=1 << 40)),
     ]

@@ -58,7 +58,7 @@ class Broadcast:
             at=upload.produced,
             waited_for=len(waited_for),
             behind=[[it.by, it.offset + len(it.data)] for it in behind()],
-            vias=upload.vias + [via for it in behind() for via in it.vias],
+            fronts=[via for it in behind() if it.by == "http" for via in it.vias],
             is_beside_a_stall=any(it.stalls_until for it in self.followers),
         )
 

@@ -26,6 +26,7 @@ import downloads
 import errands
 import live
 import mirrors
+import owners
 import versions
 from clients import S3, Command, Native
 from libraries import Go, Python
@@ -59,6 +60,7 @@ ERRANDS = {  # By the number of the process.
         buckets.reach_a_quota,
         buckets.undo_a_mistake,
         buckets.lock_through_s3,
+        *[owners.own_a_bucket] * 4,
     ],
 }
 BURSTS_A_SECOND = {"native": 50, "s3": 15, "command": 4, "python": 12, "go": 6}

@@ -518,11 +518,10 @@ async def outlast_the_collector(nemesis):
 @fault(73, mild=False, times=0)
 async def fill_a_small_member(nemesis):
     """Its budget and its cache are set small, and it is sent far more records than they hold."""
-    budget_mib, cache_mib, slack_mib = 32, 8, 32
+    budget_mib, cache_mib = 72, 8  # The least that a member accepts with that cache.
     farm, member, prefix = nemesis.farm, nemesis.pick("catalog"), new_prefix()
     settings = farm.settings
-    memory = f"{48 + budget_mib}MiB"
-    small = {"node": {"threads": 2, "memory": memory}, "cache": f"{cache_mib}MiB"}
+    small = {"node": {"threads": 2, "memory": f"{budget_mib}MiB"}, "cache": f"{cache_mib}MiB"}
     farm.settings = settings | {"catalog": small}
     farm.generate()
     member.kill()
@@ -534,9 +533,9 @@ async def fill_a_small_member(nemesis):
         while count < 30_000 and now() < deadline:
             places = (place(f"{prefix}{count + it}") for it in range(100))
             await codes_of(link.put(it | {3: new_key(), 5: metadata}, b"") for it in places)
-            count, peak = count + 100, max(peak, memory_mib(member, "RssAnon"))
-    what = f"a member with {budget_mib} + {cache_mib} MiB held {peak} MiB, after {count} puts"
-    nemesis.claim([73], peak <= budget_mib + cache_mib + slack_mib, what)
+            count, peak = count + 100, max(peak, memory_mib(member, "VmHWM"))
+    what = f"a member with {budget_mib} MiB held {peak} MiB, after {count} puts"
+    nemesis.claim([73], peak <= budget_mib, what)
     member.kill()
 
 

@@ -13,6 +13,7 @@ from farm import until
 
 INSTALL = "Install the new configs"
 NO_LOSS = "No confirmed write is known to be lost"
+NEW_KEY = "The token key will be replaced"
 RECOVERED_WITHIN_S = 150
 
 
@@ -39,9 +40,9 @@ def create(member: Any) -> None:
 class Recovery:
     """The nodes that are `asleep` are never told. The command may be run any number of times."""
 
-    def __init__(self, farm: Any, *options: object, asleep: Sequence[Any] = ()) -> None:
-        self.farm, self.options, self.asleep = farm, options, asleep
-        self.installed = generation_of(farm.all("keeper")[0])
+    def __init__(self, nemesis: Any, *options: object, asleep: Sequence[Any] = ()) -> None:
+        self.nemesis, self.farm, self.options, self.asleep = nemesis, nemesis.farm, options, asleep
+        self.installed = generation_of(self.farm.all("keeper")[0])
         self.said: list[str] = []
 
     def install(self) -> None:
@@ -50,6 +51,7 @@ class Recovery:
         if generation == self.installed:
             return
         self.installed = generation
+        self.renew_credentials()
         nodes = [it for it in self.farm.all() if it not in self.asleep]
         for node in random.sample(nodes, len(nodes)):
             node.kill()
@@ -59,6 +61,14 @@ class Recovery:
                     del node.environment["WALL_SHIFT_S"]
                 create(node)
             node.start()
+
+    def renew_credentials(self) -> None:
+        old = self.farm.token
+        self.farm.adopt_configs()
+        is_new, is_planned = self.farm.token != old, NEW_KEY in "".join(self.said)
+        self.nemesis.claim([136], is_new == is_planned, "the plan is wrong about the token key")
+        if is_new:
+            self.nemesis.scene.update(self.farm.issue_credentials())
 
     def run(self, stop_at: str | None = None, after: float = 0) -> Outcome:
         """It is killed `after` it has printed `stop_at`."""
@@ -83,7 +93,7 @@ class Recovery:
 
 
 def recover(nemesis: Any, *options: object, asleep: Sequence[Any] = ()) -> Outcome:
-    outcome = Recovery(nemesis.farm, *options, asleep=asleep).run()
+    outcome = Recovery(nemesis, *options, asleep=asleep).run()
     nemesis.claim([135], outcome.is_done, f"recover has failed: {outcome.said[-500:]}")
     return outcome
 

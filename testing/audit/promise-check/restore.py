@@ -4,7 +4,9 @@ import asyncio
 import json
 import shutil
 import signal
+import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import judge
@@ -12,7 +14,7 @@ from clients import Native
 from content import digest
 from farm import shell, until
 from probes import code_of, linked
-from recovery import recover
+from recovery import recover, resume_collection
 from wire import Error, decode, new_key
 
 LATER = "later"  # A bucket that the backup lacks, and that is made again after the restore.
@@ -67,25 +69,33 @@ class Restore:
         self.look_in_the_vault(nemesis)
         # What was replaced since the backup has lost its bytes, and the runbook has it deleted.
         farm.run("rm", "-r", f"kh://{self.scene['bucket']}/hot/")
+        # The runbook waits for health, and only then resumes collection.
+        self.await_health(nemesis, "while collection is held")
+        resume_collection(nemesis)
+        return self.await_health(nemesis, "after resume-collection")
 
-        def is_healthy():
-            for it in (report := farm.report()).get("lost_objects", []):
-                self.give_up(f"kh://{it['bucket']}/{it['name']}")
-            return report["healthy"]
+    def await_health(self, nemesis: Any, when: str) -> bool:
+        report: dict[str, Any] = {}
 
-        if not nemesis.claim(
-            [101],
-            until(is_healthy, 90),
-            f"not healthy: {[farm.report().get(it) for it in ('problems', 'lost_objects')]}",
-        ):
-            return False
-        shell(*farm.command("admin", "resume-collection"))
-        return True
+        def is_healthy() -> bool:
+            report.update(self.farm.report())
+            with ThreadPoolExecutor(64) as threads:
+                list(threads.map(self.give_up, report.get("lost_objects", [])))
+            return bool(report["healthy"])
 
-    def give_up(self, url: str) -> None:
-        """A delete alone would leave a lost version among those that its bucket keeps."""
-        self.farm.run("rm", url)
-        self.farm.run("rm", url, "--all-versions")
+        until(is_healthy, 90)
+        what = f"not healthy {when}: {report.get('lost_objects') or report['problems']}"
+        return bool(nemesis.claim([101], report["healthy"], what))
+
+    def give_up(self, lost: dict[str, Any]) -> None:
+        """The status gives only a name. As the runbook says, its versions are read to find the lost."""
+        url = f"kh://{lost['bucket']}/{lost['name']}"
+        listed = self.farm.run("ls", "--versions", "-r", url, "--json").stdout.split("\n")[:-1]
+        for it in (it for it in map(json.loads, listed) if it["name"] == lost["name"]):
+            version = f"--version={it['version']}"
+            read = self.farm.command("cat", url, version, "--timeout=5s")
+            if subprocess.run(read, capture_output=True, check=False).returncode:
+                self.farm.run("rm", url, version)
 
     def look_in_the_vault(self, nemesis: Any) -> None:
         for version, text in self.takes.items():

@@ -52,7 +52,7 @@ def is_let_in(nemesis: Any, gateway: Any, token: str) -> bool:
 @apart(135, 137)
 def recover_interrupted_at_each_step(nemesis: Any) -> None:
     """The cluster has lost nothing. The command is killed again and again, and the power goes too."""
-    farm, recovery = nemesis.farm, Recovery(nemesis.farm)
+    farm, recovery = nemesis.farm, Recovery(nemesis)
     shell(*farm.command("admin", "revoke", stolen := mint(farm, "--subject=thief")))
     with Registers(nemesis) as load:
         for line, soonest, latest in INTERRUPTIONS:
@@ -74,7 +74,7 @@ def recover_interrupted_at_each_step(nemesis: Any) -> None:
 @apart(137)
 def recover_repeated_after_its_load(nemesis: Any) -> None:
     """Its last note to itself is lost, as in a crash, and clients have written since."""
-    farm, recovery = nemesis.farm, Recovery(nemesis.farm)
+    farm, recovery = nemesis.farm, Recovery(nemesis)
     with Registers(nemesis) as load:
         salvage(recovery)
         note = (farm.dir / "recovery.json").read_bytes()
@@ -181,7 +181,7 @@ def recover_beside_a_small_island(nemesis: Any) -> None:
             members = sorted(farm.shard(shard), key=lambda it: -it.metrics()["catalog_is_leader"])
             island += members[: (farm.members - 1) // 4 or 1]
         maroon(nemesis, island)
-        recovery = Recovery(farm, asleep=island)
+        recovery = Recovery(nemesis, asleep=island)
         # A new shard of three needs all its members, so those are installed once the rest is done.
         salvage(recovery)
         nemesis.hold(3)
@@ -209,17 +209,16 @@ def recover_beside_an_island_that_serves(nemesis: Any) -> None:
         writers.give_up_from_now()
         time.sleep(2)
         maroon(nemesis, island)
-        refusal = Recovery(farm).run()
+        refusal = Recovery(nemesis).run()
         is_refused = (
             not refusal.is_done and "--abandon" in refusal.said and "retiring" not in refusal.said
         )
         nemesis.claim([139], is_refused, f"recover beside an island said: {refusal.said[-300:]}")
         old_token, names = farm.token, ",".join(it.name for it in island if it.has_disk)
-        recovery = Recovery(farm, "--abandon", names, asleep=island)
+        recovery = Recovery(nemesis, "--abandon", names, asleep=island)
         writers.recovering = time.monotonic()
         said = salvage(recovery)
         nemesis.claim([136], NO_LOSS not in said, f"the plan hides a loss: {said}")
-        farm.generate()
         nemesis.claim([139], farm.token != old_token, "the token key is as it was")
         writers.through = []
         farm.mend()
@@ -232,7 +231,7 @@ def recover_beside_an_island_that_serves(nemesis: Any) -> None:
         nemesis.claim([139], is_ready and not is_in, "an old token works in the new generation")
         writers.keep_from_now()
         writers.recovered = time.monotonic()
-        nemesis.scene["token"], writers.through = farm.token, farm.all("gateway")
+        writers.through = farm.all("gateway")
         writers.await_puts()
         reinstall([gateway, island[1]])
         collect_and_cut_the_power(nemesis)

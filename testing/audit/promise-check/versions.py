@@ -44,6 +44,13 @@ def described(info: bytes) -> Line:
     }
 
 
+async def read(link: Any, request: dict[int, Any]) -> Line:
+    async with link.open("get", request, 16) as stream:
+        await stream.until(lambda: stream.head is not None)
+        data = b"".join([block async for block in stream.body(stream.head.get(5, 0))])
+    return described(stream.head[1]) | {"sha": hashlib.sha1(data).hexdigest()[:16]}
+
+
 async def list_versions(load: Any, bucket: str, name: str = "") -> list[Line] | None:
     entries, request = [], {1: bucket, 2: name, 5: random.choice([0, 3]) * bool(name)}
     while True:
@@ -53,7 +60,8 @@ async def list_versions(load: Any, bucket: str, name: str = "") -> list[Line] | 
         if code != "OK":
             return None
         for it in (decode(entry) for number, entry in fields(page) if number == 1):
-            entries.append(described(it[2]) | {"marker": 3 in it, "latest": 4 not in it})
+            place = {"name": it[1].decode(), "marker": 3 in it, "latest": 4 not in it}
+            entries.append(described(it[2]) | place)
         if not (cursor := decode(page).get(2)):
             return entries
         request[6] = cursor
@@ -102,18 +110,12 @@ class Name:
                 await self.write(op, random.choice(old), entries[0]["version"])
             await asyncio.sleep(random.choice([0, 0, 0, 0.5]))
 
-    async def get(self, version: int, link: Any) -> Line:
-        async with link.open("get", self.place | {7: version}, 16) as stream:
-            await stream.until(lambda: stream.head is not None)
-            data = b"".join([block async for block in stream.body(stream.head.get(5, 0))])
-        return described(stream.head[1]) | {"sha": hashlib.sha1(data).hexdigest()[:16]}
-
     async def look(self, is_final: bool = True) -> bool:
         start = time.monotonic()
         entries = await list_versions(self.load, self.bucket, self.name)
         for it in entries or []:
             if not it["marker"]:
-                get = functools.partial(self.get, it["id"])
+                get = functools.partial(read, request=self.place | {7: it["id"]})
                 it["code"], it["got"] = await settle(self.load, get)
                 if not it["code"]:
                     break

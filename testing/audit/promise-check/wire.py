@@ -32,6 +32,7 @@ OPERATIONS = {
     "remove_version": 14,
     "list_versions": 16,
     "follow": 17,
+    "probe": 80,
     "create_multipart": 20,
     "complete": 21,
     "abort": 22,
