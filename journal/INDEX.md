@@ -263,6 +263,7 @@
 
 ### In gateways and the S3 front
 
+- [An abandoned S3 request made a closed bucket public](bugs/abandoned-s3-change-publishes-a-bucket.md).
 - [A stranger at a metrics port could take all of a node's memory](bugs/abandoned-scrapes-fill-memory.md).
 - [The access log hid requests, and showed no gap](bugs/access-log-hid-requests.md).
 - [Transfers outlasted their URL, and strangers displaced signed clients](bugs/access-outlasts-a-url.md).
@@ -322,6 +323,7 @@
 - [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
 - [A revoked URL went on feeding followers, and following](bugs/revoked-url-stays-live.md).
+- [A URL's checksum and a form's type let too much through](bugs/s3-guards-let-too-much-through.md).
 - [S3 lists outgrew a gateway's memory](bugs/s3-lists-outgrow-memory.md).
 - [An S3 write ignored a parameter, and a list was returned as a part's bytes](bugs/s3-parameter-is-passed-over.md).
 - [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).

@@ -38,3 +38,9 @@ class Forms(RawCase):
         small.sendall(body[-100:])
         self.assertEqual(answer_on(small).status, 204)
         self.assert_holds("a", bytes(100_000))
+
+    def test_a_list_of_types_does_not_pass_for_its_first(self):
+        for kind, status in [("video/mp4,text/html", 400), ('video/mp4; codecs="avc1, mp4a"', 204)]:
+            rule = [["starts-with", "$Content-Type", "video/"]]
+            form = self.s3.generate_presigned_post(self.bucket, "a", {"Content-Type": kind}, rule)
+            self.assertEqual(self.post(form, b"x")[0], status)

@@ -66,3 +66,12 @@ class Parameters(RawCase):
     def test_a_list_encodes_its_prefix_for_the_clients_that_decode_it(self):
         self.assertIn(b"<Prefix>a%2B<", self.signed("GET", "?encoding-type=url&prefix=a%2B")[1])
         self.assertEqual(self.s3.list_objects(Bucket=self.bucket, Prefix="a+")["Prefix"], "a+")
+
+    def test_a_url_with_the_sha_256_of_an_empty_body_takes_no_other(self):
+        query = {"x-amz-checksum-sha256": "47DEQpj8HBSa+/TImW+5JCeuQeRkm5NMpJWZG3hSuFU="}
+        self.s3.meta.events.register(
+            "before-sign", lambda request, **_: request.params.update(query)
+        )
+        url = self.s3.generate_presigned_url("put_object", self.at("a"))
+        self.assert_error(fetch("PUT", url, b"x"), 400, "BadDigest")
+        self.assertEqual(fetch("PUT", url, b"")[0], 200)

@@ -161,6 +161,8 @@ class SdkRetries(RawCase):
         self.front = self.front_with_grants("read:*")
         for number, status in [(1, 403), (2, 500)]:
             self.assertEqual(self.signed("PUT", "/a", b"x", attempt(number, "call"))[0], status)
+            older = {"amz-sdk-invocation-id": "call", "amz-sdk-retry": f"{number - 1}/0/500"}
+            self.assertEqual(self.signed("PUT", "/a", b"x", older)[0], status)
 
     def test_the_parts_of_one_call_may_share_its_id(self):
         upload = self.s3.create_multipart_upload(**self.at("a"))["UploadId"]

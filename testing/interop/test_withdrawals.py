@@ -1,10 +1,11 @@
 """Access that ends while it is being used."""
 
 import select
+import socket
 import time
 from contextlib import suppress
 
-from .harness import MIB, TIMEOUT_S, Front, answer_on, exchange, fetch
+from .harness import MIB, TIMEOUT_S, Front, answer_on, exchange, fetch, key_entry
 from .relay import Relay
 from .test_passing_time import paused
 from .test_prefix_urls import PrefixCase
@@ -60,6 +61,27 @@ class Withdrawals(PrefixCase):
         owner.put_object(**self.at("a"), Body=b"private")
         relay.flowing.set()
         self.assertEqual({it.recv(12) for it in strangers}, {b"HTTP/1.1 403"})
+
+    def test_an_abandoned_change_does_not_publish_a_bucket_that_was_closed_since(self):
+        owner, relay = self.s3, self.enterContext(Relay())
+        self.use_front("--config", relay.config())
+        relay.flowing.clear()
+        headers = {"x-amz-acl": "public-read", "Content-Length": "0"}
+        abandoned = self.start_signed("PUT", "?acl", headers)
+        owner.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        abandoned.shutdown(socket.SHUT_WR)
+        owner.put_bucket_acl(Bucket=self.bucket, ACL="private")
+        select.select([abandoned], [], [], 10)
+        relay.flowing.set()
+        abandoned.recv(12)
+        self.assertEqual(len(self.s3.get_bucket_acl(Bucket=self.bucket)["Grants"]), 1)
+
+    def test_a_multi_delete_by_a_key_whose_token_has_ended_is_refused_whole(self):
+        ended = key_entry("ended", "--grant=all:*", "--lifetime=0s")
+        (self.folder / "keys.toml").write_text(ended + key_entry("good", "--grant=all:*"))
+        self.use_front("--keys", self.folder / "keys.toml")
+        with self.refused(403, "AccessDenied"):
+            self.s3.delete_objects(Bucket=self.bucket, Delete={"Objects": [{"Key": "a"}]})
 
     def test_a_key_can_be_removed_while_its_front_drains(self):
         keys, entry = self.folder / "keys.toml", '[[key]]\naccess_key = "{}"\nsecret_key = "s"\n'

@@ -26,6 +26,7 @@ use crate::error::{custom, is_unknown};
 use crate::head::Head;
 use crate::intake::{INTAKE, Intake};
 use crate::keep_alive::KeepAlive;
+use crate::lull::Activity;
 use crate::overwrites::{Overwrite, Overwrites};
 use crate::prefix_url::{PrefixUrl, has_dot_segment};
 use crate::query::{pairs, parameters};
@@ -269,6 +270,13 @@ impl S3Access for Access {
         if [Method::POST, Method::PUT].contains(request.method()) && !is_object {
             read_document(request, &head, &account).await?;
         }
+        // A change is for the revision that it reads. If it read that after its client had left, it
+        // could undo the client's own later change.
+        if changes_settings(request)
+            && let Some(activity) = request.extensions_mut().get::<Arc<Activity>>()
+        {
+            activity.tie_to_client();
+        }
         if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
             keep_alive.note_operation(request, &head.headers, &account);
         }
@@ -296,6 +304,12 @@ impl S3Access for Access {
         let ListObjectsV2Input { bucket, prefix, .. } = &request.input;
         self.check_list(&request.extensions, bucket, prefix.as_deref()).await
     }
+}
+
+fn changes_settings(request: &S3AccessContext<'_>) -> bool {
+    matches!(request.s3_path(), S3Path::Bucket { .. })
+        && [Method::DELETE, Method::PUT].contains(request.method())
+        && !["CreateBucket", "DeleteBucket"].contains(&request.s3_op().name())
 }
 
 /// Reads and checks the body of a write that is not an object's bytes, before `s3s` parses it.

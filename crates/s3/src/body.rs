@@ -127,12 +127,16 @@ impl Claims {
     }
 }
 
-/// The checksum in a presigned URL. Some SDKs put that of an empty body there, for want of the real one.
+/// The checksum in a presigned URL. Some SDKs put the CRC of an empty body there unasked.
 fn in_query(uri: &Uri) -> S3Result<Option<Checksum>> {
     let value = |it: Algorithm| parameters(uri).find(|(name, _)| *name == it.header());
     let values = Algorithm::ALL.map(value);
     let checksum = checksum::only(values.each_ref().map(|it| Some(&*it.as_ref()?.1)))?;
-    Ok(checksum.filter(|it| *it != Hasher::new(it.algorithm()).checksum()))
+    let is_meant = |it: &Checksum| {
+        matches!(it.algorithm(), Algorithm::Sha1 | Algorithm::Sha256)
+            || *it != Hasher::new(it.algorithm()).checksum()
+    };
+    Ok(checksum.filter(is_meant))
 }
 
 /// Checks a body that is in memory against its request's digests. Unless it `has_own_checksum`, a

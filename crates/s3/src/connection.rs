@@ -126,6 +126,7 @@ where
         });
         request.extensions_mut().insert(permit.clone());
         request.extensions_mut().insert(address);
+        request.extensions_mut().insert(activity.clone());
         if Interim::suits(&request) {
             request.extensions_mut().insert(interim.clone());
         }
@@ -141,6 +142,7 @@ where
     });
     let patience = |lull| async move {
         match lull {
+            Lull::Abandoned => {}
             Lull::Parted => sleep(PARTING_TIME).await,
             // ffmpeg would write its next put into the closed connection, and never know.
             Lull::Idle if is_muted.load(Ordering::Relaxed) => drain.last_call().await,

@@ -23,6 +23,8 @@ pub(crate) enum Lull {
     Idle,
     /// A viewer has closed its side, and its answer waits for more to say.
     Parted,
+    /// The client of a request that must not outlive it has closed its side.
+    Abandoned,
 }
 
 /// What one connection is doing.
@@ -32,7 +34,8 @@ pub(crate) struct Activity(Mutex<State>);
 #[derive(Default)]
 struct State {
     has_request: bool,
-    is_viewer: bool,
+    /// What it means if the client closes its side during this request, unless that means nothing.
+    on_parting: Option<Lull>,
     has_parted: bool,
     is_sending: bool,
     /// Counts requests and writes, each of which ends a lull.
@@ -76,16 +79,21 @@ impl Body for Answer {
 impl Drop for UnderWay {
     fn drop(&mut self) {
         let state = &mut *self.0.0.lock();
-        (state.has_request, state.is_viewer) = (false, false);
+        (state.has_request, state.on_parting) = (false, None);
     }
 }
 
 impl Activity {
     pub(crate) fn begin_request(self: &Arc<Self>, is_viewer: bool) -> UnderWay {
         let state = &mut *self.0.lock();
-        (state.has_request, state.is_viewer) = (true, is_viewer);
+        (state.has_request, state.on_parting) = (true, is_viewer.then_some(Lull::Parted));
         state.moves += 1;
         UnderWay(self.clone())
+    }
+
+    /// Has the present request dropped as soon as its client leaves.
+    pub(crate) fn tie_to_client(&self) {
+        self.0.lock().on_parting = Some(Lull::Abandoned);
     }
 
     pub(crate) fn watch(&self) -> Watch<'_> {
@@ -121,7 +129,7 @@ impl Activity {
         let state = self.0.lock();
         let lull = match *state {
             State { is_sending: false, has_request: false, .. } => Lull::Idle,
-            State { is_sending: false, is_viewer: true, has_parted: true, .. } => Lull::Parted,
+            State { is_sending: false, on_parting: Some(lull), has_parted: true, .. } => lull,
             _ => return None,
         };
         Some((lull, state.moves))
@@ -137,7 +145,7 @@ pub(crate) struct Watch<'a> {
 impl Watch<'_> {
     fn look_for_end(&mut self, socket: Pin<&mut impl Socket>, cx: &mut Context<'_>) {
         let state = &mut *self.activity.0.lock();
-        if !state.is_viewer || state.has_parted || self.early.is_some() {
+        if state.on_parting.is_none() || state.has_parted || self.early.is_some() {
             return;
         }
         let mut byte = [0];

@@ -45,7 +45,9 @@ impl Attempt {
         let part = parameters(uri).find(|it| it.0 == "partnumber").unwrap_or_default().1;
         let id = Some(Md5::digest(format!("{call} {method} {part}")).to_vec().into());
         let count = headers::text(headers, "amz-sdk-request").unwrap_or_default();
-        let is_first = count.split(';').any(|it| it.trim() == "attempt=1");
+        let is_first = count.split(';').any(|it| it.trim() == "attempt=1")
+            // Older SDKs for Java count only their retries.
+            || headers::text(headers, "amz-sdk-retry").is_some_and(|it| it.starts_with("0/"));
         Self { id, may_be_repeat: !is_first, ..unmarked }
     }
 

@@ -1,7 +1,7 @@
 //! Deleting objects, and removing versions for good.
 
 use futures::{StreamExt, stream};
-use keelhaul_client::{Condition, DeleteOptions, ErrorKind, Key, ObjectInfo};
+use keelhaul_client::{Condition, DeleteOptions, Error, ErrorKind, Key, ObjectInfo};
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETag, ObjectIdentifier,
@@ -11,7 +11,7 @@ use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use super::ROUNDS;
 use super::caller::Caller;
 use super::version_id::{self, NULL, Target};
-use crate::error::{condition_failed, is_unknown, to_s3};
+use crate::error::{cause_of, condition_failed, is_unknown, to_s3};
 use crate::metadata::timestamp;
 use crate::{conditions, etag};
 
@@ -64,7 +64,7 @@ pub(super) async fn delete_objects(
     });
     let mut results = deletes.buffered(PARALLEL_DELETES);
     let (mut deleted, mut errors) = (Vec::new(), Vec::<dto::Error>::new());
-    let mut with_no_bucket = 0;
+    let mut of_request = Vec::new();
     while let Some((result, ObjectIdentifier { key, version_id, .. })) = results.next().await {
         let key = Some(key);
         match result {
@@ -76,7 +76,10 @@ pub(super) async fn delete_objects(
                 delete_marker_version_id: marker,
             }),
             Err(error) => {
-                with_no_bucket += usize::from(*error.code() == S3ErrorCode::NoSuchBucket);
+                let is_of_request = |it: &&Error| {
+                    matches!(it.kind(), ErrorKind::BucketNotFound | ErrorKind::Unauthenticated)
+                };
+                of_request.extend(cause_of(&error).filter(is_of_request).cloned());
                 let error = caller.attempt.judge(error);
                 let (code, message) = (error.code().as_str(), error.message().map(Into::into));
                 errors.push(dto::Error { code: Some(code.into()), message, key, version_id });
@@ -84,8 +87,8 @@ pub(super) async fn delete_objects(
         }
     }
     // The whole request may fail only if none of it took effect.
-    if with_no_bucket == count {
-        return Err(s3_error!(NoSuchBucket, "The specified bucket does not exist"));
+    if of_request.len() == count {
+        return Err(to_s3(of_request.swap_remove(0)));
     }
     Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
 }

@@ -107,5 +107,9 @@ fn check_field(name: &str, value: &str) -> S3Result<()> {
     if name == "tagging" || is_binding(name) && !is_heeded {
         return Err(s3_error!(NotImplemented, "A form does not take {name}."));
     }
+    // A policy tests only its beginning, and a browser goes by the last type of a list.
+    if name == "content-type" && value.split(',').skip(1).any(|it| it.contains('/')) {
+        return Err(s3_error!(InvalidArgument, "A form's Content-Type may name only one type."));
+    }
     supported(name, value)
 }
