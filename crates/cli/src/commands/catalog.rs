@@ -27,7 +27,8 @@ pub(crate) struct Args {
     command: Option<Command>,
     #[command(flatten)]
     member: Option<server::Args>,
-    /// Prepare the data folder of a member of a new shard, and do not start. Never use it again
+    /// Prepare the data folder of a member of a new shard, and do not start. Use it again only
+    /// when `recover` says so
     #[arg(long, conflicts_with = "check")]
     create: bool,
 }

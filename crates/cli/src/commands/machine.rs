@@ -15,8 +15,8 @@ pub(crate) enum Command {
     Up {
         /// One of the folders that `keelhaul generate --bundles` has made
         bundle: PathBuf,
-        /// First prepare the catalog members, for a new cluster or a new shard. Never use it
-        /// otherwise, not even on a machine that has lost its disk
+        /// First prepare the catalog members, for a new cluster or a new shard, or when `recover` says
+        /// so. Never use it otherwise, not even on a machine that has lost its disk
         #[arg(long)]
         create: bool,
         /// Return once they run, and restart nothing. Without this, stay, restart the nodes that
