@@ -72,6 +72,18 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_leader_that_looks_again_keeps_its_count() {
+        let (mut map, mut leader) = (announced(u64::MAX), Announcements::default());
+        for _ in 0..3 {
+            leader.observe(&map.policy.maintenance);
+            assert_ne!(leader.news(&map.policy.maintenance[0]), Some(0));
+            tokio::time::sleep(Duration::from_secs(20)).await;
+        }
+        leader.count_down(&mut map);
+        assert_eq!(map.policy.maintenance, []);
+    }
+
     #[test]
     fn a_node_s_maintenance_leaves_with_it() {
         let mut map = announced(u64::MAX);

@@ -29,7 +29,11 @@ pub fn files_under(folder: &Path) -> Vec<PathBuf> {
 /// Changes the first byte of each place below `folder` that holds `bytes`, and says how many those were.
 pub fn damage_every(folder: &Path, bytes: &[u8]) -> usize {
     let damage = |path: PathBuf| {
-        let contents = fs::read(&path).unwrap_or_default();
+        let contents = match fs::read(&path) {
+            // Its node may have removed it meanwhile.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return 0,
+            read => read.expect("a file"),
+        };
         let file = || fs::File::options().write(true).open(&path).expect("a file");
         let places = (0..).zip(contents.windows(bytes.len())).filter(|(_, it)| *it == bytes);
         places.map(|(at, _)| file().write_at(&[!bytes[0]], at).expect("a write")).sum::<usize>()

@@ -1,6 +1,7 @@
 //! Each scenario runs twice: the checker must pass a sound cluster, and name the broken case in
 //! one that has the defect. `keelhaul_model::defect` says what the defects are.
 
+use std::cell::Cell;
 use std::fs;
 use std::process::Command;
 
@@ -214,6 +215,7 @@ fn p4_g_a_piece_under_the_wrong_index_is_caught() {
 
 #[test]
 fn p1_b_parity_that_was_not_zeroed_is_caught() {
+    let has_defect = Cell::new(false);
     catches_when_coded("dirty-parity", "P1.f", |cluster, trial| {
         let coded = || cluster.metric("gateway-0", "keelhaul_coded_bytes_total");
         let before = coded();
@@ -226,7 +228,12 @@ fn p1_b_parity_that_was_not_zeroed_is_caught() {
             let (before, mut read) = (decoded(), cluster.command());
             cluster.kill(node);
             read.args(["cp", "-r", &format!("kh://{BUCKET}/")]).arg(cluster.dir().join("read"));
-            let is_missed = !read.output().unwrap().status.success() || decoded() > before;
+            let has_failed = !read.output().unwrap().status.success();
+            assert!(
+                !has_failed || has_defect.get(),
+                "a sound cluster cannot be read without {node}"
+            );
+            let is_missed = has_failed || decoded() > before;
             if !is_missed {
                 cluster.start_node(node);
             }
@@ -234,6 +241,7 @@ fn p1_b_parity_that_was_not_zeroed_is_caught() {
         };
         cluster
             .wipe(&cluster.names("storage").into_iter().find(has_data).expect("a piece of data"));
+        has_defect.set(true);
     });
 }
 

@@ -109,6 +109,8 @@ async fn a_revocation_that_succeeds_could_match_a_token() {
     assert_eq!(farm.admin(&["policy"]), "");
     farm.admin(&["revoke", &format!("\u{feff}{}\r", id.to_uppercase())]);
     assert!(is_refused(&farm.client_with(&token)).await);
+    let token = farm.token(&["--grant=all:*", "--subject=alice"]);
     farm.admin(&["revoke", "--subject=alice\r"]);
+    assert!(is_refused(&farm.client_with(&token)).await);
     assert_eq!(farm.admin(&["policy"]).matches("default/alice").count(), 2);
 }

@@ -99,15 +99,20 @@ async fn p1_c_one_copy_is_never_a_success() {
 async fn p5_e_new_chunks_avoid_a_paused_node_until_it_is_back() {
     let (cluster, peer) = Cluster::start(Plan { storage_nodes: 4, ..Plan::default() }).await;
     let map = cluster.catalog.map().await;
-    let next_uses_node_0 = async || {
-        // A name's small objects prefer one group, which need not have node 0.
-        let name = rand::random::<u64>().to_string();
-        peer.put(&name, b"bytes").await.unwrap();
-        map.groups[cluster.chunks(&name).await[0].group.index()].members.contains(&NodeId(0))
+    let uses_node_0 = async |name: &str| {
+        peer.put(name, b"bytes").await.unwrap();
+        map.groups[cluster.chunks(name).await[0].group.index()].members.contains(&NodeId(0))
     };
-    eventually("node 0 is used", &next_uses_node_0).await;
+    // A name's small objects prefer one group, which need not have node 0.
+    let (mut name, mut streak) = (0, 0);
+    eventually("a name keeps to node 0", async || {
+        let is_used = uses_node_0(&name.to_string()).await;
+        (name, streak) = if is_used { (name, streak + 1) } else { (name + 1, 0) };
+        streak == 20
+    })
+    .await;
+    let next_uses_node_0 = async || uses_node_0(&name.to_string()).await;
     cluster.relays[0].set(State::Paused);
-    // Three groups in four have node 0, so this does not happen by chance.
     let mut streak = 0;
     eventually("node 0 is avoided", async || {
         streak = if next_uses_node_0().await { 0 } else { streak + 1 };
