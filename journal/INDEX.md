@@ -273,6 +273,7 @@
 - [An S3 copy onto itself erased tags, or cut a newer put short](bugs/copy-onto-itself-undoes-a-write.md).
 - [AWS's CRT client could not upload in parts with a condition or a checksum](bugs/crt-upload-in-parts-is-refused.md).
 - [A gateway that was cut off took a revoked token for ever](bugs/cut-off-gateway-took-a-revoked-token.md).
+- [A live upload that died with its gateway hid the name's object](bugs/dead-gateways-live-upload-hides-the-object.md).
 - [A download that had to be decoded waited for credit that was never given back](bugs/decoding-waits-for-unanswered-take-backs.md).
 - [The early 200 of a long copy hid its failure, and its version id](bugs/early-answer-to-a-copy-misleads.md).
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
@@ -285,15 +286,18 @@
 - [A front's gauge showed more connections than its limit](bugs/front-counts-a-connection-too-many.md).
 - [A front stalled at a gateway with a lower `max_streams`](bugs/front-counts-on-128-streams.md).
 - [The front closed connections that had work, and kept those whose viewers had left](bugs/front-ends-the-wrong-connections.md).
+- [A full gateway ended follows, and lost the versions of downloads](bugs/full-gateway-ends-follows-and-pins.md).
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
 - [A full gateway refused a large file after its last byte](bugs/full-gateway-refuses-a-completion.md).
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
+- [A gateway that lacked a shard kept its transfers, and ignored quotas](bugs/gateway-that-lacks-a-shard-keeps-its-transfers.md).
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
 - [A hung live upload hid its saved replacement](bugs/hung-live-upload-hides-its-saved-replacement.md).
 - [Several S3 writes ignored their `Idempotency-Key`](bugs/idempotency-key-not-honoured.md).
 - [An `Idempotency-Key` was unknown at another front](bugs/idempotency-key-unknown-at-another-front.md).
 - [Access keys that nobody used took all of a front's memory](bugs/idle-access-keys-fill-a-front.md).
 - [An island served on after the network had mended](bugs/island-serves-after-the-network-mends.md).
+- [The keyed removal of a locked version ended as unknown, for ever](bugs/keyed-removal-of-a-locked-version-is-unknown.md).
 - [A large flush was read once for each follower](bugs/large-flush-is-read-once-for-each-follower.md).
 - [The delayed first attempt of an S3 delete erased a newer put](bugs/late-s3-delete-erases-a-newer-put.md).
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
@@ -301,6 +305,7 @@
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
 - [Watches of a dead shard stopped reads of sound ones](bugs/lists-of-a-dead-shard-stop-reads-of-settings.md).
 - [Metadata as real clients sign, encode and read it was refused](bugs/metadata-outside-ascii-is-refused.md).
+- [A name of 1,024 bytes stopped `undo` and `rm -r`](bugs/longest-name-cannot-be-undone.md).
 - [A URL said NoSuchBucket after a put in that bucket had succeeded](bugs/missing-bucket-is-remembered.md).
 - [A delete with an empty or misspelt version id removed the current object](bugs/misspelt-version-id-deletes-the-object.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
@@ -315,6 +320,7 @@
 - [An S3 request that was refused had taken effect](bugs/refused-request-takes-effect.md).
 - [Refused S3 requests were logged as `ok`](bugs/refused-s3-request-is-logged-as-ok.md).
 - [A gateway that was removed while it was cut off missed revocations](bugs/removed-gateway-misses-a-revocation.md).
+- [A repeated copy passed its quota](bugs/repeated-copy-passes-its-quota.md).
 - [The repeat of an S3 part could lack its checksum](bugs/repeated-part-lacks-its-checksum.md).
 - [One forged S3 request allocated over a gigabyte](bugs/repeated-signed-header-takes-a-gigabyte.md).
 - [A resting live upload failed in an outage of storage](bugs/resting-live-upload-dies-in-a-storage-outage.md).
@@ -339,6 +345,7 @@
 - [A stranger could make the S3 front hold gigabytes](bugs/stranger-exhausts-front-memory.md).
 - [A stranger could ask a gateway which nodes it could not reach](bugs/strangers-can-question-a-gateway.md).
 - [Credit that was never given back starved its own tenant](bugs/unanswered-take-backs-starve-their-own-tenant.md).
+- [One slow commit made an undo of a whole bucket fail](bugs/undo-is-refused-after-a-slow-commit.md).
 - [Downloads on sockets that were never read starved their own tenant](bugs/unread-sockets-starve-their-own-tenant.md).
 - [After the upgrade, a keyed multi-delete was applied again](bugs/upgrade-applies-a-multi-delete-again.md).
 - [A resumed upload was confirmed though its bytes were known to be lost](bugs/upload-is-confirmed-with-lost-bytes.md).

@@ -17,6 +17,7 @@ func TestO14TheSharedOutcomes(t *testing.T) {
 		Cases []struct {
 			Why               string
 			Requests, Endings []string
+			Locked            bool
 			FoundNothing      bool `json:"found_nothing"`
 			Generation        *uint64
 			UnknownWith       []string `json:"unknown_with"`
@@ -43,7 +44,7 @@ func TestO14TheSharedOutcomes(t *testing.T) {
 		for _, ending := range c.Endings {
 			err := map[string]error{"lost": errors.New("lost"), "impossible": impossible{ErrInvalid}}[ending]
 			if err == nil {
-				err = &verdict{code: table.Codes[ending], foundNothing: c.FoundNothing, generation: c.Generation}
+				err = &verdict{code: table.Codes[ending], foundNothing: c.FoundNothing, locked: c.Locked, generation: c.Generation}
 			}
 			for _, request := range c.Requests {
 				for kind, key := range keys {

@@ -187,6 +187,8 @@ type verdict struct {
 	retryAfter time.Duration
 	// foundNothing, with ErrBucketNotFound, says that it is a copy's result (O-71).
 	foundNothing bool
+	// locked, with ErrForbidden, says that it is the key's result too.
+	locked bool
 	// generation, with ErrBucketNotFound, is that of a bucket to which the key is not bound (O-72).
 	generation *uint64
 	// sinceRefusalMs, with that, has surely passed since the key last found no bucket, if it may have (O-74).
@@ -211,7 +213,7 @@ func interpret(err error) error {
 	if closed, ok := errors.AsType[*mux.Closed](err); ok {
 		var failure pb.Failure
 		_ = proto.Unmarshal(closed.Payload, &failure) // the code alone decides (O-11)
-		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.FoundNothing, failure.Generation, failure.SinceRefusalMs, failure.OverQuota}
+		return &verdict{Code(closed.Code), failure.Reason, time.Duration(failure.RetryAfterMs) * time.Millisecond, failure.FoundNothing, failure.Locked, failure.Generation, failure.SinceRefusalMs, failure.OverQuota}
 	}
 	switch {
 	case errors.Is(err, mux.ErrStalled):

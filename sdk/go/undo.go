@@ -108,6 +108,8 @@ type undo struct {
 	// name is being listed. latest is its object or marker, until the wanted version has been found.
 	name   string
 	latest *pb.ObjectInfo
+	// doubt about the latest's date matters only if the name has an older version.
+	doubt string
 }
 
 type undoStep struct {
@@ -124,15 +126,20 @@ func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 		u.Time = time.UnixMilli(int64(u.beganMs)).Add(-u.Ago)
 	}
 	for _, entry := range page.Entries {
-		if entry.Name != u.name {
+		isLatest := entry.Name != u.name
+		if isLatest {
+			u.doubt = ""
 			if u.name, u.latest = entry.Name, entry.Object; entry.ReplacedMs != nil {
 				u.latest = &pb.ObjectInfo{}
 			}
 		}
 		latest, info := u.latest, entry.Object
-		if ms, then := info.GetPast().GetCommittedMs(), u.Time.UnixMilli(); u.Version == 0 && ms != 0 &&
+		if ms, then := info.GetPast().GetCommittedMs(), u.Time.UnixMilli(); latest != nil && u.Version == 0 && ms != 0 &&
 			(int64(ms) <= then) != (int64(info.ModifiedMs) <= then) {
-			return fmt.Sprintf("version %d of %q may be from before that time or after it, since two servers' clocks were apart, or its commit was slow", info.Version, entry.Name)
+			u.doubt = fmt.Sprintf("version %d of %q may be from before that time or after it, since two servers' clocks were apart, or its commit was slow", info.Version, entry.Name)
+		}
+		if u.doubt != "" && !isLatest {
+			return u.doubt
 		}
 		if latest == nil || !u.wants(entry) {
 			continue

@@ -97,6 +97,7 @@ impl Doubt {
                 Kind::KeyReused | Kind::ConditionFailed | Kind::NotFound => Word::Result,
                 Kind::BucketExists | Kind::BucketNotEmpty => Word::Result,
                 Kind::BucketNotFound if error.found_nothing => Word::Result,
+                Kind::Forbidden if error.locked => Word::Result,
                 // The key's result is looked for before any of these is given.
                 Kind::UploadNotFound => Word::Never,
                 // There is a bucket, and another call with the key may go on in it.
@@ -158,6 +159,7 @@ mod tests {
                 let mut error = keelhaul_model::Error::decode(code, &[]);
                 assert_eq!(format!("{:?}", error.kind), name);
                 error.found_nothing = case["found_nothing"] == true;
+                error.locked = case["locked"] == true;
                 error.generation = case["generation"].as_u64();
                 Fault::Answered(error)
             }

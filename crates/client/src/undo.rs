@@ -138,6 +138,8 @@ struct Planner {
     name: String,
     /// Its object or marker, until a step has been made for it or none is to be.
     latest: Option<ObjectInfo>,
+    /// It matters only if the name has an older version.
+    doubt_of_latest: Result<()>,
     has_planned: bool,
     recursive: bool,
 }
@@ -164,6 +166,7 @@ impl Planner {
             began_ms: None,
             name: String::new(),
             latest: None,
+            doubt_of_latest: Ok(()),
             has_planned: false,
             recursive,
         })
@@ -181,7 +184,7 @@ impl Planner {
                 self.to = UndoTo::Time(began_ms.saturating_sub(ago_ms));
             }
             for entry in page.entries {
-                self.check_clocks(&entry)?;
+                self.expect_no_doubt(&entry)?;
                 steps.extend(self.consider(entry, began_ms));
             }
             self.has_planned |= !steps.is_empty();
@@ -190,6 +193,16 @@ impl Planner {
             return Err(Error::new(ErrorKind::VersionGone, "the name has no such version"));
         }
         Ok((!steps.is_empty()).then_some((steps, self)))
+    }
+
+    /// Fails if what is to be done about a name depends on a date that is in doubt.
+    fn expect_no_doubt(&mut self, entry: &VersionEntry) -> Result<()> {
+        let of_latest = std::mem::replace(&mut self.doubt_of_latest, Ok(()));
+        if entry.name != self.name {
+            self.doubt_of_latest = self.check_clocks(entry);
+            return Ok(());
+        }
+        of_latest.and(self.latest.as_ref().map_or(Ok(()), |_| self.check_clocks(entry)))
     }
 
     /// Fails if a gateway's clock and a shard's disagree on whether `entry` came before the wanted time.

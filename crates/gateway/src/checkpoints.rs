@@ -33,13 +33,15 @@ const REFRESH_EVERY: Duration = Duration::from_secs(60);
 const BYTES_PER_EXTENT: u64 = 6 * size_of::<Extent>() as u64;
 
 type Recorded = Result<Option<BodySum>, CatalogError>;
+/// An error means that the upload should go on through another gateway.
+type Tried = Result<Recorded, Error>;
 
 pub(crate) struct Checkpoints<'a> {
     call: Call<'a>,
     write: &'a Write,
     /// The longest durable prefix, when it should next be recorded, and whether it has yet to be.
     latest: Option<Box<(Checkpoint, Instant, Option<Naming>)>>,
-    recording: Option<BoxFuture<'a, (Recorded, Option<Naming>)>>,
+    recording: Option<BoxFuture<'a, (Tried, Option<Naming>)>>,
     /// A node may answer a seal and lose its disk before the other nodes have answered.
     sealing: Option<Naming>,
     /// The client cannot let go of its bytes until a checkpoint covers this many.
@@ -50,8 +52,7 @@ pub(crate) struct Checkpoints<'a> {
     reserve_at: Option<Instant>,
     /// The checkpoint that is due when the gateway drains has been asked for.
     has_drained: bool,
-    /// Only a prefix whose size is a multiple of this is recorded.
-    alignment: u16,
+    is_copy: bool,
     /// The length of the longest layout that has been paid for (P5.l). The slot pays for the first few.
     charged_extents: u16,
     listing: Option<Box<Listing>>,
@@ -60,8 +61,6 @@ pub(crate) struct Checkpoints<'a> {
 impl<'a> Checkpoints<'a> {
     /// The layout of `saved` [has been paid for](pay_for_first_layout).
     pub(crate) fn new(call: Call<'a>, write: &'a Write, saved: &Saved) -> Self {
-        // A client's body cannot go on after a short block.
-        let alignment = BLOCK_SIZE as u16;
         // By the key's age, or attempts that each ended within the time would never reserve it.
         let wait = REFRESH_EVERY.saturating_sub(write.key_age()).max(SLOW_CLIENT);
         let (latest, recording, reserve_at) = (None, None, Some(Instant::now() + wait));
@@ -75,15 +74,14 @@ impl<'a> Checkpoints<'a> {
             looked_up: false,
             reserve_at,
             has_drained: false,
-            alignment,
+            is_copy: false,
             charged_extents: saved.layout.extents.len().max(FEWEST_EXTENTS) as u16,
             listing: None,
         }
     }
 
-    /// The source of a copy has a short block wherever one of its parts ended.
     pub(crate) fn for_copy(call: Call<'a>, write: &'a Write) -> Self {
-        Self { alignment: 1, ..Self::new(call, write, &Saved::default()) }
+        Self { is_copy: true, ..Self::new(call, write, &Saved::default()) }
     }
 
     /// Records a live upload's first checkpoint, which may be of no bytes (O-160).
@@ -139,7 +137,9 @@ impl<'a> Checkpoints<'a> {
         self.pay_for_layout(writer);
         let (saved, position) = (writer.saved(), writer.position());
         let known = self.latest.as_deref().map_or(0, |(checkpoint, ..)| checkpoint.sum.size);
-        if saved.sum.size > known && saved.sum.size.is_multiple_of(self.alignment.into()) {
+        // A client's body cannot go on after a short block. A copy's has one wherever a part ended.
+        let can_go_on = self.is_copy || saved.sum.size.is_multiple_of(BLOCK_SIZE as u64);
+        if saved.sum.size > known && can_go_on {
             let layout = saved.layout.clone();
             let checkpoint = Checkpoint { sum: saved.sum, salt: position.salt, layout };
             let earlier = self.latest.take().and_then(|latest| latest.2).or(self.sealing.take());
@@ -190,13 +190,16 @@ impl<'a> Checkpoints<'a> {
                 let charge = self.call.charge_work().await;
                 *due = Instant::now() + REFRESH_EVERY;
                 let live = self.listing.as_deref_mut().map(Listing::for_checkpoint);
-                let recording = record(self.write, latest.clone(), live, !self.looked_up);
+                let recording =
+                    record(self.write, latest.clone(), live, !self.looked_up, self.is_copy);
+                let recording = self.call.0.gateway.left_out.unless_found(Box::pin(recording));
                 let naming = naming.take();
                 idle.insert(Box::pin(recording.inspect(|_| drop(charge)).map(|it| (it, naming))))
             }
         };
         let (result, covered) = recording.await;
         self.recording = None;
+        let result = result?;
         self.looked_up |= result.is_ok();
         match result {
             Ok(Some(BodySum { size, checksum })) => {
@@ -208,12 +211,7 @@ impl<'a> Checkpoints<'a> {
             Ok(None) => return Err(held_by_another()),
             Err(error) => {
                 let error = Error::from(error);
-                // Another gateway may reach the shard, so followers must not wait for this one.
-                let is_awaited = covered.is_some() && self.listing.is_some();
-                if is_awaited
-                    || error.outcome() == Outcome::Failed
-                    || error.kind == ErrorKind::Superseded
-                {
+                if error.outcome() == Outcome::Failed || error.kind == ErrorKind::Superseded {
                     return Err(error);
                 }
                 tracing::debug!(%error, "could not record a checkpoint");
@@ -286,12 +284,22 @@ async fn record(
     checkpoint: Checkpoint,
     live: Option<Box<Live>>,
     look_up: bool,
+    is_copy: bool,
 ) -> Recorded {
     if look_up && write.lookup().await?.is_some() {
         return Ok(None);
     }
     let sum = checkpoint.sum;
-    Ok(write.checkpoint_with(checkpoint, live).await?.then_some(sum))
+    let again = is_copy.then(|| checkpoint.clone());
+    let mut is_held = write.checkpoint_with(checkpoint, live).await?;
+    // A copy cannot resume, and only a holder's bytes are counted. Of two that go on, the leader stays.
+    if let Some(checkpoint) = again.filter(|_| !is_held)
+        && write.checkpoint_size().await?.is_some_and(|size| size < sum.size)
+    {
+        write.start_over().await?;
+        is_held = write.checkpoint(checkpoint).await?;
+    }
+    Ok(is_held.then_some(sum))
 }
 
 fn held_by_another() -> Error {

@@ -83,7 +83,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
             let (layout, naming) = tokio::select! {
                 biased;
                 rewritten = rewrite(call, &write, id, layout, sum) => rewritten?,
-                never = reading.keep(call) => never,
+                error = reading.keep(call) => return Err(error),
             };
             call.gateway.contact.check(call.activity.kind()).await?;
             let copied_from = if info.versioned { info.id() } else { 0 };

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::Either;
 use keelhaul_catalog::{BucketName, Followable, LiveState, LiveUpload, NotFollowable, Waiter};
 use keelhaul_chunks::Tail;
 use keelhaul_model::checksum::BlockPosition;
@@ -33,6 +34,9 @@ const RETRY_AFTER: Duration = Duration::from_millis(200);
 /// keeps followers waiting for longer when a dead writer is replaced.
 const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
+/// So many followers' reads may go on above the budget's ceilings, at about 26 KiB each.
+pub(crate) const SPARE_READS: usize = 4;
+
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 pub(crate) async fn follow(call: Call<'_>, follow: Follow) -> Answer {
@@ -58,7 +62,7 @@ pub(crate) async fn follow(call: Call<'_>, follow: Follow) -> Answer {
     tokio::select! {
         biased;
         sent = follower.finish(&source, object.size) => sent.map(|()| encode(object)),
-        never = reading.keep(call) => never,
+        error = reading.keep(call) => Err(error),
     }
 }
 
@@ -171,7 +175,7 @@ impl<'a> Follower<'a> {
             }
             Followable::Object(object) => {
                 let (version, checksum) = (object.info.version, object.info.checksum);
-                let source = Source::new(LiveState::Committed(*object), &small_account)?;
+                let source = Source::new(LiveState::Committed(*object), None, &small_account)?;
                 (Ticket { version, checksum, ..Ticket::default() }, relay::final_news(source), None)
             }
         };
@@ -279,8 +283,10 @@ impl<'a> Follower<'a> {
                 news.recent_from(next.offset).map_while(|it| Some(copy(it, next, lease.page()?)));
             return Ok(copies.collect());
         }
-        // For the read's futures, and afterwards for a part of a block.
-        let _charge = call.charge(BLOCK_BYTES + source.reading_bytes())?;
+        let _memory = match call.charge(source.reading_bytes()).ok() {
+            Some(charge) => Either::Left(charge),
+            None => Either::Right(Box::pin(spare_read(call)).await?),
+        };
         Box::pin(self.read(source, count, priority)).await
     }
 
@@ -332,6 +338,13 @@ impl<'a> Follower<'a> {
         self.call.gateway.metrics.dropped_read_ahead.inc_by(bytes);
         self.next.offset -= bytes;
     }
+}
+
+/// A turn for a read that finds the budget full. A stream that holds no page is sure to get one, so the
+/// turn does not depend on any client (P5.g).
+async fn spare_read(call: Call<'_>) -> Result<impl Sized, Error> {
+    call.stream.flushed().await.map_err(gone)?;
+    Ok(call.0.gateway.spare_reads.acquire().await)
 }
 
 /// Copies a block into `page`, without what lies before `from`, and binds it to that one's salt.

@@ -164,7 +164,7 @@ impl<'a> Download<'a> {
         tokio::select! {
             biased;
             result = self.run() => result.map(|()| Bytes::new()),
-            never = reading.keep(call) => never,
+            error = reading.keep(call) => Err(error),
         }
     }
 

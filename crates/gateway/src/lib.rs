@@ -23,6 +23,7 @@ mod copy;
 mod cpu_queue;
 mod follow;
 mod get;
+mod left_out;
 mod live;
 mod lost;
 mod memory;
@@ -148,8 +149,10 @@ pub async fn run_with(
         reach: Reachability::default(),
         contact: Contact::new(),
         prober: Prober::default(),
+        left_out: Default::default(),
         unnamed: Default::default(),
         relays: Default::default(),
+        spare_reads: tokio::sync::Semaphore::new(follow::SPARE_READS),
         welcomes: Welcomes::default(),
         memory,
         next_report: NextReport::default(),
@@ -208,6 +211,7 @@ async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
         () = gateway.contact.keep(&gateway.catalog, &gateway.maps, &gateway.storage) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.expire_cache() => {}
+        () = gateway.left_out.inquire(gateway) => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}
         () = gateway.welcomes.watch(gateway) => {}
         () = gateway.refresh_map_when_doubted() => {}

@@ -17,7 +17,7 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::call::Call;
 use crate::timers::CHECK_EVERY;
@@ -65,14 +65,18 @@ impl Listing {
             let mut waiter = Waiter::default();
             loop {
                 let read = Box::pin(catalog.objects().challenge(object, own, &mut waiter)).await;
-                if let Ok(challenge) = &read {
-                    staleness.store(challenge.at_next_bytes, Relaxed);
-                    if challenge.at_once {
-                        signal.notify_one();
-                    }
-                }
-                if read.is_err() || waiter.changed().await.is_err() {
+                let Ok(challenge) = read else {
                     sleep(CHECK_EVERY).await;
+                    continue;
+                };
+                staleness.store(challenge.at_next_bytes, Relaxed);
+                if challenge.at_once {
+                    signal.notify_one();
+                }
+                match timeout(challenge.after.unwrap_or(Duration::MAX), waiter.changed()).await {
+                    Ok(Ok(())) => {}
+                    Ok(Err(_)) => sleep(CHECK_EVERY).await,
+                    Err(_) => signal.notify_one(),
                 }
             }
         };

@@ -76,7 +76,7 @@ pub(crate) async fn list_parts(call: Call<'_>, list: ListParts) -> Answer {
 }
 
 pub(crate) async fn list(call: Call<'_>, list: ListMultiparts) -> Answer {
-    validate::at_most("the prefix", list.prefix.len(), MAX_NAME_BYTES)?;
+    validate::list_prefix(&list.prefix)?;
     validate::at_most(
         "the marker",
         list.after_name.len() + list.after_id.len(),

@@ -77,7 +77,7 @@ pub(crate) async fn send_page<F: Future<Output = Result<Vec<u8>, Error>>>(
     mut list: List,
     read: impl FnOnce(List) -> F,
 ) -> Answer {
-    validate::at_most("the prefix", list.prefix.len(), MAX_NAME_BYTES)?;
+    validate::list_prefix(&list.prefix)?;
     validate::at_most("the delimiter", list.delimiter.len(), MAX_NAME_BYTES)?;
     validate::at_most("start_after", list.start_after.len(), MAX_NAME_BYTES)?;
     if list.limit == 0 || list.limit > MAX_LIST_ENTRIES {

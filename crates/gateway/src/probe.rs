@@ -76,7 +76,7 @@ impl Prober {
     }
 }
 
-async fn unreached_shards(catalog: &Catalog, map: &ClusterMap) -> Vec<u32> {
+pub(crate) async fn unreached_shards(catalog: &Catalog, map: &ClusterMap) -> Vec<u32> {
     let probe = async |shard: &Shard| {
         (!catalog.reaches_shard(shard.id, PEER_TIMEOUT).await).then_some(shard.id.0)
     };

@@ -4,7 +4,7 @@ use keelhaul_catalog::Write;
 use keelhaul_model::cluster::QuotaRule;
 use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::object::ListUsage;
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::{Error, ErrorKind, ShardId};
 use prost::Message;
 
 use crate::call::{Answer, Call};
@@ -35,7 +35,12 @@ pub(crate) fn check(
             && (rule.bucket.is_empty() || is_bucket(&rule.bucket))
             && (adding == Adding::Object || rule.quota.is_some_and(|it| it.space_bytes.is_some()))
     };
-    match gateway.maps.borrow().keeper.reached_quotas.iter().find(stops) {
+    let map = gateway.maps.borrow();
+    // Only the root can tell it that a quota has been reached.
+    if gateway.reach.is_cut_off() && map.policy.quotas.iter().any(|it| stops(&it)) {
+        gateway.left_out.check(|shard| shard == ShardId(0))?;
+    }
+    match map.keeper.reached_quotas.iter().find(stops) {
         Some(rule) => {
             Err(Error { over_quota: true, ..Error::new(ErrorKind::StorageFull, rule.as_reached()) })
         }

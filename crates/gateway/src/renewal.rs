@@ -8,7 +8,6 @@ use std::time::Duration;
 use keelhaul_catalog::BucketName;
 use keelhaul_model::object::ObjectInfo;
 use keelhaul_model::{Error, Outcome, Version};
-use keelhaul_mux::Charge;
 use keelhaul_queue::RequestContext;
 use tokio::time::{Instant, sleep};
 
@@ -22,9 +21,6 @@ const LOOKS_IN_GRACE: u32 = 4;
 /// However long `grace` is, since an operator may shorten it.
 const LONGEST_PERIOD: Duration = Duration::from_secs(30);
 
-/// What a pin takes beside two copies of its names.
-const PIN_BYTES: usize = 256;
-
 /// The version that a request reads.
 pub(crate) struct Reading<'a> {
     bucket: BucketName<'a>,
@@ -35,22 +31,32 @@ pub(crate) struct Reading<'a> {
     pub(crate) may_be_old: bool,
 }
 
-type Held<'a> = Option<Box<(Pin<'a>, Charge)>>;
+/// The request's slot pays for it, as it does for an upload's larger state.
+type Held<'a> = Option<Box<Pin<'a>>>;
 
 impl<'a> Reading<'a> {
     pub(crate) fn of(bucket: BucketName<'a>, name: &'a str, info: &ObjectInfo) -> Self {
         Self { bucket, name, version: Version(info.version), size: info.size, may_be_old: false }
     }
 
-    /// Never returns. Run it beside the read.
-    pub(crate) async fn keep<T>(&self, call: Call<'_>) -> T {
+    /// Run it beside the read. It returns only if that must move to another gateway.
+    pub(crate) async fn keep(&self, call: Call<'_>) -> Error {
         let mut held = None;
         let mut pause = if self.may_be_old { CHECK_EVERY } else { period(call) };
         loop {
             sleep(pause).await;
-            let renewed = Box::pin(call.work(|| self.renew(call, &mut held))).await;
-            let may_pass = renewed.is_err_and(|error| error.outcome() != Outcome::Failed);
-            pause = if may_pass { (period(call) / 8).max(CHECK_EVERY) } else { period(call) };
+            let renewal = Box::pin(self.renew_in_the_end(call, &mut held));
+            if let Err(error) = Box::pin(call.gateway.left_out.unless_found(renewal)).await {
+                return error;
+            }
+            pause = period(call);
+        }
+    }
+
+    async fn renew_in_the_end<'b>(&self, call: Call<'b>, held: &mut Held<'b>) {
+        let may_pass = |error: Error| error.outcome() != Outcome::Failed;
+        while call.work(|| self.renew(call, held)).await.is_err_and(may_pass) {
+            sleep((period(call) / 8).max(CHECK_EVERY)).await;
         }
     }
 
@@ -63,12 +69,10 @@ impl<'a> Reading<'a> {
             if current.is_some_and(|object| object.info.version == version.0) {
                 return Ok(());
             }
-            let charge = call.charge((PIN_BYTES + 2 * (bucket.name.len() + name.len())) as u64)?;
             let key = (bucket.name.to_owned(), name.to_owned(), version.0);
-            let pin = call.0.gateway.pins.pin(context.tenant, key, size);
-            *held = pin.map(|pin| Box::new((pin, charge)));
+            *held = call.0.gateway.pins.pin(context.tenant, key, size).map(Box::new);
         }
-        if let Some((pin, _)) = held.as_deref()
+        if let Some(pin) = held.as_deref()
             && !pin.was_renewed_within(period(call) / 2)
         {
             let sent_at = Instant::now();

@@ -8,7 +8,7 @@ use keelhaul_chunks::StorageClient;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_node::{Node, Shutdown};
 use keelhaul_queue::FairQueue;
-use tokio::sync::watch;
+use tokio::sync::{Semaphore, watch};
 
 use crate::access::Access;
 use crate::access_log::AccessLogs;
@@ -16,6 +16,7 @@ use crate::clock::Welcomes;
 use crate::connections::Observer;
 use crate::contact::Contact;
 use crate::cpu_queue::CpuQueue;
+use crate::left_out::LeftOut;
 use crate::metrics::Metrics;
 use crate::next_report::NextReport;
 use crate::own_memory::OwnMemory;
@@ -32,12 +33,14 @@ pub(crate) struct Gateway {
     pub(crate) reach: Reachability,
     pub(crate) contact: Contact,
     pub(crate) prober: Prober,
+    pub(crate) left_out: LeftOut,
     pub(crate) unnamed: UnnamedChunks,
     pub(crate) welcomes: Welcomes,
     pub(crate) memory: OwnMemory,
     pub(crate) next_report: NextReport,
     pub(crate) pins: Pins,
     pub(crate) relays: Relays,
+    pub(crate) spare_reads: Semaphore,
     pub(crate) encrypted_disks: bool,
     pub(crate) max_streams: u32,
     pub(crate) lifecycle_changes: FairQueue,

@@ -51,3 +51,9 @@ pub(crate) fn undecodable(error: prost::DecodeError) -> Error {
 pub(crate) fn invalid(reason: impl Into<String>) -> Error {
     Error::new(ErrorKind::Invalid, reason)
 }
+
+/// It may be the longest name and a slash, as when a client looks whether that name is also a folder.
+pub(crate) fn list_prefix(prefix: &str) -> Result<(), Error> {
+    let name = prefix.strip_suffix('/').unwrap_or(prefix);
+    at_most("the prefix", name.len(), keelhaul_model::limits::MAX_NAME_BYTES)
+}

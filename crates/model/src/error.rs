@@ -31,6 +31,8 @@ pub struct Error {
     pub over_quota: bool,
     /// A cursor has passed changes that its feed has never had (O-105).
     pub went_back: bool,
+    /// It is a lock that forbids a write, and not its token (O-71).
+    pub locked: bool,
 }
 
 impl Error {
@@ -45,6 +47,7 @@ impl Error {
             since_refusal_ms: None,
             over_quota: false,
             went_back: false,
+            locked: false,
         }
     }
 
@@ -69,6 +72,7 @@ impl Error {
             since_refusal_ms: self.since_refusal_ms,
             over_quota: self.over_quota,
             went_back: self.went_back,
+            locked: self.locked,
         };
         (self.kind.code(), failure.encode_to_vec().into())
     }
@@ -85,6 +89,7 @@ impl Error {
             since_refusal_ms: failure.since_refusal_ms,
             over_quota: failure.over_quota,
             went_back: failure.went_back,
+            locked: failure.locked,
         }
     }
 }

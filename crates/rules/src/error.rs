@@ -147,7 +147,9 @@ impl From<Error> for keelhaul_model::Error {
             Error::PartReplaced | Error::SourceChanged => ErrorKind::Superseded,
             Error::SourceNotFound | Error::NotFound => ErrorKind::NotFound,
             Error::Revoked => ErrorKind::Unauthenticated,
-            Error::Locked => ErrorKind::Forbidden,
+            Error::Locked => {
+                return Self { locked: true, ..Self::new(ErrorKind::Forbidden, error.to_string()) };
+            }
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,
             Error::Unavailable(_) => ErrorKind::Unavailable,

@@ -158,22 +158,22 @@ async fn o_163_a_rival_that_has_ended_does_not_hide_a_live_upload() {
     let farm = Farm::single().await;
     let client = &farm.client;
     farm.put("a", &Bytes::from("old")).await;
-    let (mut first, mut early) = (begin(client, b"first").await, follow(client, "a", 0).await);
+    let mut first = begin(client, b"first").await;
     let second = begin(client, b"second").await;
 
     let if_absent = PutOptions { condition: Some(Condition::Absent), ..live() };
     client.put(BUCKET, "a", Bytes::from("refused"), if_absent).await.unwrap_err();
     assert_eq!(first_followed(client).await, b"second");
     second.finish().await.unwrap();
-    pass(&mut first, &mut early, &Bytes::from("first!"), 5, 6).await;
-    assert_eq!(first_followed(client).await, b"first!");
+    assert_eq!(first_followed(client).await, b"second");
+    write_until_followed(client, &mut first, b"first").await;
 
     // They are more than a roster holds.
     for _ in 0..20 {
         drop(begin(client, b"dropped").await);
         let is_back = async || {
             let first = timeout(Duration::from_millis(200), first_followed(client)).await;
-            first.is_ok_and(|it| it == b"first!")
+            first.is_ok_and(|it| it.starts_with(b"first"))
         };
         timeout(LONG, eventually("the first is followed", is_back)).await.unwrap();
     }
@@ -231,8 +231,8 @@ async fn o_163_a_dead_writer_does_not_hide_an_object_that_was_saved_after_it_beg
 #[tokio::test(flavor = "multi_thread")]
 async fn o_163_a_writer_that_rests_does_not_hide_what_was_saved_since_its_last_bytes() {
     let farm = Farm::single().await;
-    let (client, body) = (&farm.client, Bytes::from("live!"));
-    let (mut upload, mut early) = (begin(client, b"live").await, follow(client, "a", 0).await);
+    let client = &farm.client;
+    let mut upload = begin(client, b"live").await;
     farm.put("a", &Bytes::from("saved")).await;
     assert_eq!(first_followed(client).await, b"saved");
     client.delete(BUCKET, "a", Default::default()).await.unwrap();
@@ -240,8 +240,18 @@ async fn o_163_a_writer_that_rests_does_not_hide_what_was_saved_since_its_last_b
 
     client.put(BUCKET, "a", Bytes::from("again"), live()).await.unwrap();
     assert_eq!(first_followed(client).await, b"again");
-    pass(&mut upload, &mut early, &body, 4, 5).await;
-    assert_eq!(first_followed(client).await, body);
+    write_until_followed(client, &mut upload, b"live").await;
+}
+
+/// Only bytes that come after its gateway has heard of the name's last write count.
+async fn write_until_followed(client: &Client, upload: &mut Upload, start: &[u8]) {
+    for _ in 0..5 {
+        upload.write(&b"!"[..]).await.unwrap();
+        if first_followed(client).await.starts_with(start) {
+            return;
+        }
+    }
+    panic!("an upload that grows is passed over");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -278,6 +288,22 @@ async fn l_d_a_gateway_reads_a_large_flush_once_for_all_its_followers() {
     let times = farm.cluster.names("storage").iter().map(sent_by).sum::<f64>() / body.len() as f64;
     // A follower that is held up for some tenths of a second reads for itself.
     assert!(times < 8.0, "each byte was read {times} times");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_163_an_upload_hides_its_object_only_while_its_gateway_lives() {
+    let farm = Farm::single().await;
+    farm.put("a", &Bytes::from("saved")).await;
+    let mut writer = spawn_writer(&farm).await;
+    eventually("it has begun", async || first_followed(&farm.client).await == b"live").await;
+    sleep(Duration::from_secs(36)).await;
+    assert_eq!(first_followed(&farm.client).await, b"live");
+
+    farm.cluster.pause("serve");
+    writer.kill().and_then(|()| writer.wait()).unwrap();
+    farm.cluster.restart("serve");
+    let is_object = async || follow(&farm.client, "a", 0).await.info().is_some();
+    eventually("the object is followed", is_object).await;
 }
 
 /// A process that has begun a live upload of "a", and waits for more.

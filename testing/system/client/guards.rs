@@ -107,6 +107,17 @@ async fn o_138_a_retention_lasts_for_the_time_that_is_left_whatever_the_servers_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn o_14_the_keyed_removal_of_a_locked_version_fails_for_certain() {
+    let farm = vault(0).await;
+    let version = put(&farm, "a", lasting(DAY_MS)).await.unwrap().version;
+    for _ in 0..2 {
+        let key = Some(keelhaul_client::Key::new("once"));
+        let error = farm.client.remove_version(BUCKET, "a", version, key).await.unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::Forbidden);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn o_64_an_uploads_condition_binds_whoever_finishes_it() {
     let farm = Farm::single().await;
     let options = MultipartOptions { condition: Some(Condition::Absent), ..Default::default() };

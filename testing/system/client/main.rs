@@ -15,6 +15,7 @@ mod following;
 mod guards;
 mod guesses;
 mod guides;
+mod left_out;
 mod links;
 mod live_commands;
 mod memory;

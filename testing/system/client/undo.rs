@@ -162,3 +162,17 @@ fn what_is_unclear_or_cannot_work_is_refused_with_its_cause() {
     shell.fails("bucket set kh://farm --lock", 1, "if you mean that");
     assert_eq!(shell.ok("ls kh://farm --versions").lines().count(), 1);
 }
+
+#[test]
+fn the_longest_name_is_put_back_and_removed_as_any_other() {
+    let (shell, name) = (keeping(), "x".repeat(1024));
+    put(&shell, &name, "good");
+    let then = moment();
+    for flag in ["", "-r "] {
+        put(&shell, &name, "bad");
+        shell.ok(&format!("undo {flag}kh://farm/{name} --since {then}"));
+        assert_eq!(shell.ok(&format!("cat kh://farm/{name}")), "good");
+    }
+    shell.ok(&format!("rm -r kh://farm/{name}"));
+    assert_eq!(shell.ok("ls kh://farm"), "");
+}

@@ -256,3 +256,21 @@ async fn o_131_a_version_that_is_current_again_answers_only_to_its_own_numbers()
     assert_eq!(farm.client.head_version(BUCKET, "a", 3, None).await.unwrap().version, 4);
     assert_eq!((remove(2).await, remove(4).await), (false, true));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_137_a_slow_commit_stops_an_undo_only_if_its_date_decides_what_is_put_back() {
+    let farm = keeping(Farm::replicated(|config| config.connections = 1).await).await;
+    let [good, bad] = ["good", "bad"].map(Bytes::from);
+    farm.put("film", &good).await;
+    let members = farm.cluster.names("catalog");
+    members.iter().for_each(|it| farm.cluster.pause(it));
+    let (_, then) = tokio::join!(farm.put("log", &good), async {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        let then = UndoTo::Time(keelhaul_model::now_ms());
+        members.iter().for_each(|it| farm.cluster.resume(it));
+        then
+    });
+    farm.put("film", &bad).await;
+    undo(&farm.client, under("", then)).await;
+    farm.assert_holds("film", &good).await;
+}

@@ -46,5 +46,9 @@ async fn a_mirror_in_a_topology_copies_and_its_lag_shows_even_when_it_is_dead() 
         it["mirrors"][0]["lag_seconds"].as_f64() > Some(6.0)
     });
     let gauge = |keeper: &String| cluster.metric(keeper, "keelhaul_keeper_mirror_lag_seconds");
-    wait_until("its metric does", || cluster.names("keeper").iter().map(gauge).sum::<f64>() >= 6.0);
+    wait_until("its metric does", || {
+        let lag = cluster.admin_status()["mirrors"][0]["lag_seconds"].as_f64();
+        let metric = cluster.names("keeper").iter().map(gauge).sum::<f64>();
+        metric >= 6.0 && lag.is_some_and(|lag| metric > lag - 3.0)
+    });
 }

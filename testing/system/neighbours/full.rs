@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use keelhaul_client::{Config, GetOptions};
-use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_client::{Config, FollowOptions, GetOptions};
+use keelhaul_lab::farm::{BUCKET, Farm, client_at};
 use keelhaul_lab::one_minute::{eventually, eventually_some};
 use keelhaul_lab::{Builder, Cluster, MIB};
 use keelhaul_model::BLOCK_SIZE;
@@ -516,6 +516,37 @@ async fn p5_g_long_uploads_go_on_and_resume_on_a_full_gateway() {
     drop(held);
     scene.farm.assert_holds("long", &body(70)).await;
     scene.farm.assert_holds("resumed", &body(30)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_g_a_full_gateway_goes_on_with_follows_and_keeps_their_versions() {
+    let cluster = Cluster::builder().caching().gateways(2).storage(3).set("keeper.grace=12s");
+    let scene = Scene::of(cluster).await;
+    let writer = client_at(&scene.farm.cluster, "gateway-1");
+    let options = keelhaul_client::PutOptions { live: true, ..Default::default() };
+    let mut upload = writer.upload(BUCKET, "live", None, options);
+    let reader = client_at(&scene.farm.cluster, "gateway-0");
+    let follow = |name| reader.follow(BUCKET, name, FollowOptions { offset: 0, wait: ANSWER_WAIT });
+    let follows = try_join_all(["live", LARGE].map(follow)).await.unwrap();
+    let connection = scene.owner.dial().await.unwrap();
+    let _held = [scene.fill(Way::Slots).await, scene.fill(Way::Connections).await];
+    // These take what is left for requests, until it is too little for one more.
+    let waiting =
+        || request(Operation::Get(Get { wait_ms: u32::MAX, ..get("never") }), Credit::None);
+    let waits = (0..STREAMS_PER_CONNECTION).map(|_| timeout(SLOT_WAIT, connection.open(waiting())));
+    let _waits = join_all(waits).await;
+
+    writer.delete(BUCKET, LARGE, Default::default()).await.unwrap();
+    upload.write(stored(LARGE)).await.unwrap();
+    upload.finish().await.unwrap();
+    sleep(Duration::from_secs(20)).await;
+    for mut follow in follows {
+        let mut read = Vec::new();
+        while let Some(block) = follow.next().await.unwrap() {
+            read.extend_from_slice(&block);
+        }
+        assert!(read == stored(LARGE));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -125,7 +125,7 @@ async fn s_2_only_a_keeper_can_question_a_gateway_and_only_a_gateway_can_tell_it
 
 #[tokio::test(flavor = "multi_thread")]
 async fn inner_nodes_take_no_token_and_no_certificate_of_another_authority_or_role() {
-    let cluster = Cluster::builder().gateways(1).storage(3).start();
+    let cluster = Cluster::builder().caching().gateways(1).storage(3).start();
     let (trust, ours, namesake) = authorities(&cluster);
     let as_role = |authority, role| caller(&trust, authority, role);
     let (keeper, foreign) = (as_role(&ours, Role::Keeper), as_role(&namesake, Role::Keeper));

@@ -158,3 +158,26 @@ async fn o_141_at_the_quota_a_set_adds_no_version_but_an_undo_and_a_repeat_go_on
         .await
         .unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_141_a_copy_that_is_repeated_counts_as_it_goes() {
+    let cluster = keelhaul_lab::Cluster::builder().gateways(1).storage(3).catalog_shards(1);
+    let slow = ["operations=100000", "rate=20MB/s", "cache=1MiB"];
+    let cluster = slow.iter().fold(cluster, |all, it| all.set(&format!("storage.throttle.{it}")));
+    let farm = Farm::on(cluster.start(), |_| {}).await;
+    farm.put("a", &Bytes::from(vec![7; 256 * MIB])).await;
+    let copy = || {
+        let options =
+            keelhaul_client::CopyOptions { key: Some(Key::new("k")), ..Default::default() };
+        farm.client.copy(BUCKET, "a", BUCKET, "b", options)
+    };
+    let recorded = || farm.cluster.metric("gateway-0", "keelhaul_checkpoints_total");
+    let before = recorded();
+    tokio::select! {
+        copied = copy() => panic!("it was not interrupted: {copied:?}"),
+        () = eventually("it has a checkpoint", async || recorded() > before) => {}
+    }
+    farm.cluster.restart("gateway-0");
+    copy().await.unwrap();
+    assert!(recorded() > 0.0, "no checkpoint has counted its bytes");
+}

@@ -64,7 +64,7 @@ fn cut_off_from_the_catalog(lab: &Lab, gateway: &str) {
 
 #[test]
 fn s_6_a_revocation_reaches_a_gateway_that_is_cut_off_from_the_catalog() {
-    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(1), |lab| {
+    Lab::run(Cluster::builder().caching().gateways(2).storage(3).catalog_shards(1), |lab| {
         Runtime::new().unwrap().block_on(async {
             let (stolen, admin) = (mint(lab, &[]), mint(lab, &["--admin"]));
             let thief = client_at(lab, "gateway-0", &stolen);
@@ -88,7 +88,7 @@ fn s_6_a_revocation_reaches_a_gateway_that_is_cut_off_from_the_catalog() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn s_6_a_revocation_fails_and_names_the_gateways_that_have_not_confirmed_it() {
-    let cluster = Cluster::builder().gateways(3).storage(3).catalog_shards(1).start();
+    let cluster = Cluster::builder().caching().gateways(3).storage(3).catalog_shards(1).start();
     let stolen = mint(&cluster, &[]);
     cluster.pause("gateway-1");
     cluster.kill("gateway-2");
@@ -142,7 +142,7 @@ async fn s_6_a_gateway_that_is_not_in_the_map_serves_only_while_it_reaches_the_r
 
 #[test]
 fn s_6_a_gateway_that_is_removed_while_it_is_cut_off_is_told_until_it_knows() {
-    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(1), |lab| {
+    Lab::run(Cluster::builder().caching().gateways(2).storage(3).catalog_shards(1), |lab| {
         Runtime::new().unwrap().block_on(async {
             let (stolen, admin) = (mint(lab, &[]), mint(lab, &["--admin"]));
             let operator = client_at(lab, "gateway-1", &admin);
@@ -167,7 +167,7 @@ fn s_6_a_gateway_that_is_removed_while_it_is_cut_off_is_told_until_it_knows() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn s_6_a_dead_gateway_holds_up_no_revocation_once_it_is_known_to_have_stopped() {
-    let cluster = Cluster::builder().gateways(3).storage(3).catalog_shards(1).start();
+    let cluster = Cluster::builder().caching().gateways(3).storage(3).catalog_shards(1).start();
     let (stolen, admin) = (mint(&cluster, &[]), mint(&cluster, &["--admin"]));
     cluster.kill("gateway-2");
     cluster.run(&["cluster", "remove", cluster.dir().to_str().unwrap(), "gateway-2"]);
@@ -181,7 +181,7 @@ async fn s_6_a_dead_gateway_holds_up_no_revocation_once_it_is_known_to_have_stop
 
 #[tokio::test(flavor = "multi_thread")]
 async fn s_6_a_revocation_is_not_confirmed_while_a_write_of_the_token_may_commit() {
-    let cluster = Cluster::builder().gateways(2).storage(3).catalog_shards(2).start();
+    let cluster = Cluster::builder().caching().gateways(2).storage(3).catalog_shards(2).start();
     let farm = Farm::on(cluster, |_| {}).await;
     let cluster = &farm.cluster;
     let (stolen, admin) = (mint(cluster, &[]), mint(cluster, &["--admin"]));
@@ -208,7 +208,7 @@ async fn s_6_a_revocation_is_not_confirmed_while_a_write_of_the_token_may_commit
 
 #[test]
 fn s_6_a_gateway_that_has_missed_a_revocation_stops_serving() {
-    Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(2), |lab| {
+    Lab::run(Cluster::builder().caching().gateways(2).storage(3).catalog_shards(2), |lab| {
         Runtime::new().unwrap().block_on(async {
             let (stolen, admin) = (mint(lab, &[]), mint(lab, &["--admin"]));
             let thief = client_at(lab, "gateway-0", &stolen);
@@ -247,7 +247,7 @@ fn s_6_a_gateway_that_has_missed_a_revocation_stops_serving() {
 #[tokio::test(flavor = "multi_thread")]
 async fn s_6_a_revocation_waits_for_a_shard_that_holds_the_writes_of_a_gateway_that_has_restarted()
 {
-    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(2).start();
+    let cluster = Cluster::builder().caching().gateways(1).storage(3).catalog_shards(2).start();
     let farm = Farm::on(cluster, |_| {}).await;
     let (cluster, stolen) = (&farm.cluster, mint(&farm.cluster, &[]));
     let thief = client_at(cluster, "gateway-0", &stolen);
@@ -265,7 +265,7 @@ async fn s_6_a_revocation_waits_for_a_shard_that_holds_the_writes_of_a_gateway_t
 /// Each side may have been given up by a recovery of the other.
 #[test]
 fn s_6_a_gateway_stops_serving_without_the_root_and_stops_writing_without_half_of_the_storage() {
-    Lab::run(Cluster::builder().gateways(2).storage(5).catalog_shards(2), |lab| {
+    Lab::run(Cluster::builder().caching().gateways(2).storage(5).catalog_shards(2), |lab| {
         Runtime::new().unwrap().block_on(async {
             let token = mint(lab, &[]);
             let client = |at| client_at(lab, at, &token).with_timeout(Duration::from_secs(5));

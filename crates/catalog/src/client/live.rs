@@ -1,6 +1,9 @@
 //! Finding a live upload, and what has become of it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
+use keelhaul_model::Stamp;
 use keelhaul_model::chunk::{Layout, UploadId};
 
 use super::router::Destination;
@@ -11,6 +14,9 @@ use crate::format::records::{BucketState, Counter, Progress, Receipt, Record};
 use crate::map::routes::Range;
 use crate::transport::{Query, Work};
 use crate::{BucketName, Object, Objects, Result, Waiter};
+
+/// An upload whose checkpoint is older no longer hides the name's object. Shorter costs more checkpoints.
+const SILENCE_LIMIT: Duration = Duration::from_secs(30);
 
 /// Names one live upload among those of an object's name, through all its attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +52,8 @@ pub struct Challenge {
     pub at_once: bool,
     /// To show that its client still writes.
     pub at_next_bytes: bool,
+    /// To go on hiding the name's object.
+    pub after: Option<Duration>,
 }
 
 /// How far a live upload has come.
@@ -69,7 +77,7 @@ pub enum LiveState {
 impl Objects<'_> {
     /// The name's live upload or else its object, in one linearizable read (O-163). Otherwise, `waiter` can
     /// wait until there may be one. An upload that nobody is expected to resume by `date_ms` is passed over.
-    /// So is one that has been challenged, or is older than the object, unless the caller `awaits_answers`.
+    /// So is one that has been challenged, or hides an object and is stale or silent, unless the caller `awaits_answers`.
     pub async fn followable(
         self,
         (bucket, name): (BucketName<'_>, &str),
@@ -78,12 +86,14 @@ impl Objects<'_> {
         waiter: &mut Waiter,
     ) -> Result<Result<Followable, NotFollowable>> {
         let keys = |at: &NamePosition| vec![at.live(), at.object()];
-        let (generation, values) = self.read_and_watch((bucket, name), keys, 2, waiter).await?;
+        let (generation, values, age) =
+            self.read_and_watch((bucket, name), keys, 2, waiter).await?;
         let is_awaited = |it: Interruption| {
             it.may_resume && date_ms.abs_diff(it.date_ms) < it.patience_ms.into()
         };
         let roster = decode_value::<Roster>(&values[0])?.unwrap_or_default();
-        let is_doubted = |it: &Listed| it.is_challenged || it.is_stale && values[1].is_some();
+        let yields = |it: &Listed| it.is_stale || age(it.stamp_ms) > SILENCE_LIMIT;
+        let is_doubted = |it: &Listed| it.is_challenged || values[1].is_some() && yields(it);
         let chosen = (roster.uploads.iter())
             .filter(|it| it.generation == generation)
             .filter(|it| match it.interruption {
@@ -111,12 +121,17 @@ impl Objects<'_> {
         (writer, attempt): (u64, UploadId),
         waiter: &mut Waiter,
     ) -> Result<Challenge> {
-        let (_, values) =
-            self.read_and_watch((bucket, name), |at| vec![at.live()], 1, waiter).await?;
+        let (_, values, _) = self
+            .read_and_watch((bucket, name), |at| vec![at.live(), at.object()], 1, waiter)
+            .await?;
         let roster = decode_value::<Roster>(&values[0])?.unwrap_or_default();
         let is_due = |it: &Listed| it.is_challenged || it.attempt != attempt;
         let own = || roster.uploads.iter().filter(|it| it.writer == writer);
-        Ok(Challenge { at_once: own().any(is_due), at_next_bytes: own().any(|it| it.is_stale) })
+        Ok(Challenge {
+            at_once: own().any(is_due),
+            at_next_bytes: own().any(|it| it.is_stale),
+            after: values[1].is_some().then_some(SILENCE_LIMIT / 3),
+        })
     }
 
     /// The state of `upload`, in one linearizable read. `waiter` can then wait until it may have changed.
@@ -127,7 +142,7 @@ impl Objects<'_> {
         waiter: &mut Waiter,
     ) -> Result<LiveState> {
         let keys = |at: &NamePosition| vec![at.checkpoint(&key), at.object(), at.receipt(&key)];
-        let (generation, values) = self.read_and_watch((bucket, name), keys, 1, waiter).await?;
+        let (generation, values, _) = self.read_and_watch((bucket, name), keys, 1, waiter).await?;
         let progress = decode_value::<Progress>(&values[0])?;
         if let Some(Progress { size, layout, live: Some(live), .. }) =
             progress.filter(|it| it.generation == generation)
@@ -148,13 +163,14 @@ impl Objects<'_> {
     }
 
     /// Reads the bucket's generation and some `keys` of a name, of which `waiter` gets the first `watched`.
+    /// It also gives the ages of their stamps.
     async fn read_and_watch(
         self,
         (bucket, name): (BucketName<'_>, &str),
         keys: impl FnOnce(&NamePosition) -> Vec<Bytes>,
         watched: usize,
         waiter: &mut Waiter,
-    ) -> Result<(u64, Vec<Option<Bytes>>)> {
+    ) -> Result<(u64, Vec<Option<Bytes>>, impl Fn(Stamp) -> Duration)> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let (bucket, position) = buckets.locate(bucket, name, retry).await?;
@@ -165,13 +181,13 @@ impl Objects<'_> {
                 [keys::bucket_state, keys::generation].map(|key| key(&range.start, bucket.id));
             Query::keys(of_bucket.into_iter().chain(own.iter().cloned()))
         };
-        let (range, _, mut answer) =
+        let (range, guard, mut answer) =
             buckets.router.read(Destination::At(position.as_bytes()), retry, query).await?;
         waiter.follow_all(&range, own[..watched].to_vec());
         if BucketState::shows_closed(&answer.values[0])? {
             buckets.current_record(&bucket, retry).await?;
         }
         let generation = decode_value::<Counter>(&answer.values[1])?.unwrap_or_default().value;
-        Ok((generation, answer.values.split_off(2)))
+        Ok((generation, answer.values.split_off(2), move |it| guard.age(answer.clock, it)))
     }
 }

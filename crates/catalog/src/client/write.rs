@@ -14,12 +14,15 @@ use super::audit_fence::Claims;
 use super::buckets::Known;
 use super::commit::{Commit, Patience};
 use super::request::request_digest;
+use super::router::Destination;
 use crate::format::commands::{self, Action, Completion, Content, Intent, PartNumber, WriteStep};
+use crate::format::decode_value;
 use crate::format::keys;
 use crate::format::live::Live;
 use crate::format::records::{Multipart, Outcome, Progress, Receipt};
 use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
+use crate::transport::Query;
 use crate::transport::Work;
 use crate::{Assembly, Catalog, Error, Result, WriteRequest};
 
@@ -207,6 +210,15 @@ impl Write {
     /// Throws away what earlier attempts achieved, so that this one can make checkpoints of its own.
     pub async fn start_over(&self) -> Result<()> {
         self.step(WriteStep::StartOver(())).await.map(drop)
+    }
+
+    /// How many bytes the key's checkpoint covers, whoever holds it.
+    pub async fn checkpoint_size(&self) -> Result<Option<u64>> {
+        let (router, Intent { position, key, .. }) = (&self.0.catalog.router, self.intent());
+        let query = |_: &_| Query::keys([position.checkpoint(&key.digest())]);
+        let place = Destination::At(position.as_bytes());
+        let (.., answer) = router.read(place, &mut router.retry(), query).await?;
+        Ok(decode_value::<Progress>(&answer.values[0])?.map(|it| it.size))
     }
 
     /// How long ago a library made the key. An application's key has no age.

@@ -1,15 +1,19 @@
 //! Where the bytes of a live upload are, by the catalog's latest word.
 
+use std::sync::Arc;
+
 use keelhaul_catalog::{Interruption, LiveState, Object};
-use keelhaul_chunks::{Reader, StorageClient, Tail};
+use keelhaul_chunks::{MAX_EXTENTS, Reader, StorageClient, Tail};
 use keelhaul_model::checksum::BlockPosition;
-use keelhaul_model::chunk::{Chunk, Layout};
+use keelhaul_model::chunk::{Chunk, Extent, Layout};
 use keelhaul_model::object::{Metadata, ObjectInfo};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Charge};
 use prost::Message;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
+
+const LONGEST_LAYOUT_BYTES: usize = MAX_EXTENTS * size_of::<Extent>();
 
 pub(crate) struct Source {
     pub(crate) metadata: Option<Metadata>,
@@ -20,15 +24,20 @@ pub(crate) struct Source {
     pub(super) saved: u64,
     layout: Layout,
     unsaved: Vec<Chunk>,
-    _charge: Charge,
+    /// An upload's first source pays for all that follow it (P5.g).
+    paid: Arc<Charge>,
 }
 
 /// A verified block, and what its checksum is bound to.
 pub(crate) type Placed = (BlockPosition, Block);
 
 impl Source {
-    /// Its memory is charged to the tenant of `account`.
-    pub(crate) fn new(state: LiveState, account: &Account) -> Result<Self, Error> {
+    /// Its memory is charged to the tenant of `account`, unless it takes the place of an `earlier` one.
+    pub(crate) fn new(
+        state: LiveState,
+        earlier: Option<&Self>,
+        account: &Account,
+    ) -> Result<Self, Error> {
         let (saved, layout, live, mut object) = match state {
             LiveState::Writing { saved, layout, live } => (saved, layout, live, None),
             LiveState::Committed(Object { info, layout }) => {
@@ -37,9 +46,18 @@ impl Source {
             LiveState::Gone => return Err(ErrorKind::UploadAborted.into()),
         };
         let encoded = live.encoded_len() + object.as_ref().map_or(0, Message::encoded_len);
-        let bytes = size_of::<Self>() + size_of_val(&layout.extents[..]) + 2 * encoded;
+        let layouts = match object {
+            Some(_) => size_of_val(&layout.extents[..]),
+            // Those of this source, and of the next.
+            None => 2 * LONGEST_LAYOUT_BYTES,
+        };
+        let bytes = (size_of::<Self>() + layouts + 2 * encoded) as u64;
+        let paid = match earlier {
+            Some(earlier) => earlier.paid.clone(),
+            None => Arc::new(charge(account, bytes)?),
+        };
         Ok(Self {
-            _charge: charge(account, bytes as u64)?,
+            paid,
             metadata: object.as_mut().map_or(live.metadata, |object| object.metadata.take()),
             object,
             interruption: live.interruption,
@@ -54,9 +72,9 @@ impl Source {
         self.unsaved.iter().rfind(|chunk| chunk.origin <= offset).filter(|_| offset >= self.saved)
     }
 
-    /// The memory that a [`read`](Self::read) holds besides its pages and its futures.
+    /// The memory that a [`read`](Self::read) holds besides its pages: its futures, and afterwards a part of a block.
     pub(crate) fn reading_bytes(&self) -> u64 {
-        Reader::layout_bytes(&self.layout)
+        BLOCK_BYTES + Reader::layout_bytes(&self.layout)
     }
 
     /// Up to `most` stored blocks, of which the first has the byte at `offset`. There are none if that

@@ -70,10 +70,11 @@ impl Task {
         let Subject { tenant, bucket, name, upload } = &*self.subject;
         let (bucket, objects) = (BucketName { tenant, name: bucket }, self.means.catalog.objects());
         let (mut waiter, mut tail) = (Waiter::default(), Tail::new(self.means.storage.clone()));
-        let (mut interruption, mut give_up_at) = (None, None);
+        let (mut interruption, mut give_up_at, mut earlier) = (None, None, None::<Arc<Source>>);
         loop {
             let state = Box::pin(objects.live_state((bucket, name), *upload, &mut waiter)).await?;
-            let source = Arc::new(Source::new(state, &self.means.account)?);
+            let source = Arc::new(Source::new(state, earlier.as_deref(), &self.means.account)?);
+            earlier = Some(source.clone());
             if source.object.is_some() {
                 // Or every follower would read the last bytes for itself, as it does if this fails.
                 while let Ok(Some(last)) = self.read_up_to(source.saved, &source, &mut tail).await

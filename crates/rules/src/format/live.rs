@@ -1,6 +1,7 @@
 //! What the catalog knows of a live upload, besides what any checkpoint holds.
 
 use bytes::Bytes;
+use keelhaul_model::Stamp;
 use keelhaul_model::chunk::{Chunk, UploadId};
 use keelhaul_model::object::Metadata;
 use prost::Message;
@@ -84,4 +85,7 @@ pub struct Listed {
     /// The name has been written since its client last sent bytes.
     #[prost(bool, tag = "9")]
     pub is_stale: bool,
+    /// That of its checkpoint.
+    #[prost(message, required, tag = "10")]
+    pub stamp_ms: Stamp,
 }

@@ -51,6 +51,7 @@ pub(super) fn publish(
         interruption: live.interruption,
         writer: live.writer,
         attempt: live.attempt,
+        stamp_ms: next.stamp_ms,
         ..Listed::default()
     };
     edit_roster(view, at, |uploads| {

@@ -265,7 +265,9 @@ type Failure struct {
 	// With StorageFull: it is the tenant or the bucket that has reached its quota (O-141).
 	OverQuota bool `protobuf:"varint,6,opt,name=over_quota,json=overQuota,proto3" json:"over_quota,omitempty"`
 	// With CursorExpired: the cursor has passed changes that the feed has never had (O-105).
-	WentBack      bool `protobuf:"varint,20,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	WentBack bool `protobuf:"varint,20,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	// With Forbidden, from a write: a lock forbids it, and this is its key's result (O-71).
+	Locked        bool `protobuf:"varint,30,opt,name=locked,proto3" json:"locked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *Failure) GetOverQuota() bool {
 func (x *Failure) GetWentBack() bool {
 	if x != nil {
 		return x.WentBack
+	}
+	return false
+}
+
+func (x *Failure) GetLocked() bool {
+	if x != nil {
+		return x.Locked
 	}
 	return false
 }
@@ -6314,9 +6323,11 @@ func (x *ListPage_Entry) GetObject() *ObjectInfo {
 
 // One of `BucketSettings.documents`. Empty content removes it.
 type ConfigureBucket_Document struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Content       []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Content []byte                 `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	// If the document has this content, the change is made whatever the revision.
+	Replaces      []byte `protobuf:"bytes,3,opt,name=replaces,proto3,oneof" json:"replaces,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6361,6 +6372,13 @@ func (x *ConfigureBucket_Document) GetName() string {
 func (x *ConfigureBucket_Document) GetContent() []byte {
 	if x != nil {
 		return x.Content
+	}
+	return nil
+}
+
+func (x *ConfigureBucket_Document) GetReplaces() []byte {
+	if x != nil {
+		return x.Replaces
 	}
 	return nil
 }
@@ -6429,7 +6447,7 @@ const file_object_proto_rawDesc = "" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x1b\n" +
 	"\x06origin\x18\n" +
 	" \x01(\x04H\x00R\x06origin\x88\x01\x01B\t\n" +
-	"\a_origin\"\xa0\x02\n" +
+	"\a_origin\"\xb8\x02\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
 	"\x0eretry_after_ms\x18\x02 \x01(\rR\fretryAfterMs\x12#\n" +
@@ -6440,7 +6458,8 @@ const file_object_proto_rawDesc = "" +
 	"\x10since_refusal_ms\x18\x05 \x01(\rH\x01R\x0esinceRefusalMs\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"over_quota\x18\x06 \x01(\bR\toverQuota\x12\x1b\n" +
-	"\twent_back\x18\x14 \x01(\bR\bwentBackB\r\n" +
+	"\twent_back\x18\x14 \x01(\bR\bwentBack\x12\x16\n" +
+	"\x06locked\x18\x1e \x01(\bR\x06lockedB\r\n" +
 	"\v_generationB\x13\n" +
 	"\x11_since_refusal_ms\"\xea\r\n" +
 	"\aRequest\x12\x0e\n" +
@@ -6863,7 +6882,7 @@ const file_object_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
 	"\f_space_bytesB\n" +
 	"\n" +
-	"\b_objects\"\xf5\x04\n" +
+	"\b_objects\"\xa3\x05\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
@@ -6876,10 +6895,12 @@ const file_object_proto_rawDesc = "" +
 	"versioning\x12/\n" +
 	"\x06log_to\x18\x14 \x01(\v2\x16.keelhaul.object.LogToH\x00R\x05logTo\x12\x14\n" +
 	"\x04feed\x18\a \x01(\bH\x00R\x04feed\x12<\n" +
-	"\btogether\x18\b \x03(\v2 .keelhaul.object.ConfigureBucketR\btogether\x1a8\n" +
+	"\btogether\x18\b \x03(\v2 .keelhaul.object.ConfigureBucketR\btogether\x1af\n" +
 	"\bDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\acontent\x18\x02 \x01(\fR\acontent\x1aA\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1f\n" +
+	"\breplaces\x18\x03 \x01(\fH\x00R\breplaces\x88\x01\x01B\v\n" +
+	"\t_replaces\x1aA\n" +
 	"\tLifecycle\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\x05rulesB\b\n" +
 	"\x06changeB\v\n" +
@@ -7250,6 +7271,7 @@ func file_object_proto_init() {
 	file_object_proto_msgTypes[63].OneofWrappers = []any{}
 	file_object_proto_msgTypes[65].OneofWrappers = []any{}
 	file_object_proto_msgTypes[72].OneofWrappers = []any{}
+	file_object_proto_msgTypes[78].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -1,0 +1,32 @@
+package keelhaul
+
+import (
+	"testing"
+	"time"
+
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
+)
+
+func TestADoubtfulDateStopsAnUndoOnlyWhereItDecides(t *testing.T) {
+	const then = 5000
+	// Each version has a gateway's date and a shard's. The newest comes first.
+	for _, c := range []struct {
+		dates     [][2]uint64
+		isRefused bool
+	}{
+		{[][2]uint64{{3000, 7000}}, false},
+		{[][2]uint64{{4000, 4000}, {9000, 1000}}, false},
+		{[][2]uint64{{3000, 7000}, {1000, 1000}}, true},
+		{[][2]uint64{{9000, 9000}, {3000, 7000}}, true},
+	} {
+		page := &pb.VersionPage{}
+		for _, it := range c.dates {
+			info := &pb.ObjectInfo{ModifiedMs: it[0], Past: &pb.Past{CommittedMs: &it[1]}}
+			page.Entries = append(page.Entries, &pb.VersionEntry{Name: "a", Object: info})
+		}
+		u := &undo{UndoOptions: UndoOptions{Time: time.UnixMilli(then)}}
+		if doubt := u.plan(page); (doubt != "") != c.isRefused {
+			t.Errorf("%v: %q", c.dates, doubt)
+		}
+	}
+}

@@ -1,0 +1,98 @@
+//! Long transfers at a gateway that lacks a shard (O-79).
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use keelhaul_client::{Client, ErrorKind};
+use keelhaul_lab::farm::{BUCKET, client_at, connect};
+use keelhaul_lab::{Cluster, Lab, MIB, eventually, random_bytes};
+use tokio::runtime::Runtime;
+use tokio::time::sleep;
+
+const SECOND_SHARD: [&str; 3] = ["catalog-1-0", "catalog-1-1", "catalog-1-2"];
+
+/// Of so many names, each shard has some.
+const NAMES: usize = 16;
+
+/// `test` gets a client with one connection, the gateway that this is to, and a client of the other.
+fn with_two_shards(test: impl AsyncFnOnce(&Lab, Client, &str, Client) + Send) {
+    let cluster = Cluster::builder().gateways(2).storage(3).catalog_shards(2);
+    Lab::run(cluster.set("keeper.grace=30s"), |lab| {
+        Runtime::new().unwrap().block_on(async {
+            let (client, log) = connect(lab, |config| config.connections = 1);
+            client.create_bucket(BUCKET).await.unwrap();
+            let own = log.gateway_at(0);
+            let other = if own == "gateway-0" { "gateway-1" } else { "gateway-0" };
+            test(lab, client, &own, client_at(lab, other)).await;
+        });
+    });
+}
+
+async fn put_all(client: &Client, body: &Bytes) -> Vec<Result<(), ErrorKind>> {
+    let put = async |n: usize| {
+        let put = client.put(BUCKET, &n.to_string(), body.clone(), Default::default()).await;
+        put.map(drop).map_err(|it| it.cause_kind())
+    };
+    join_all((0..NAMES).map(put)).await
+}
+
+#[test]
+fn o_79_a_download_leaves_a_gateway_that_cannot_keep_its_version() {
+    with_two_shards(async |lab, client, own, other| {
+        let body = random_bytes(1, 4 * MIB);
+        assert_eq!(put_all(&other, &body).await, [Ok(()); NAMES]);
+        let get = async |n: usize| client.get(BUCKET, &n.to_string(), Default::default()).await;
+        let downloads = join_all((0..NAMES).map(get)).await;
+        lab.network().partition(&[own], &SECOND_SHARD);
+        assert_eq!(put_all(&other, &Bytes::new()).await, [Ok(()); NAMES]);
+        let read_slowly = async |mut download: keelhaul_client::Download| {
+            let mut read = Vec::new();
+            while let Some(block) = download.next().await.unwrap() {
+                read.extend_from_slice(&block);
+                sleep(Duration::from_secs(70) * block.len() as u32 / body.len() as u32).await;
+            }
+            assert!(read == body);
+        };
+        join_all(downloads.into_iter().map(|it| read_slowly(it.unwrap()))).await;
+    });
+}
+
+#[test]
+fn o_79_a_pipe_leaves_a_gateway_that_cannot_record_its_checkpoint() {
+    with_two_shards(async |lab, client, own, _| {
+        let piece = random_bytes(1, MIB);
+        let begin = |n: usize| client.upload(BUCKET, &n.to_string(), None, Default::default());
+        let mut uploads = Vec::from_iter((0..NAMES).map(begin));
+        for upload in &mut uploads {
+            upload.write(piece.clone()).await.unwrap();
+        }
+        let is_under_way =
+            async || lab.metric(own, "keelhaul_uploaded_bytes_total") > (NAMES * MIB / 2) as f64;
+        eventually("they have begun", is_under_way).await;
+        lab.network().partition(&[own], &SECOND_SHARD);
+        // Each asks for a checkpoint as it rests, and waits for that no longer than its timeout.
+        sleep(Duration::from_secs(50)).await;
+        for finished in join_all(uploads.into_iter().map(|it| it.finish())).await {
+            assert_eq!(finished.unwrap().size, MIB as u64);
+        }
+    });
+}
+
+#[test]
+fn o_141_a_gateway_that_alone_lacks_the_root_adds_nothing_under_a_quota() {
+    with_two_shards(async |lab, _, own, _| {
+        let client = client_at(lab, own);
+        lab.run(&["admin", "quota", "default", "--objects=1000"]);
+        client.usage().await.unwrap();
+        assert_eq!(put_all(&client, &Bytes::new()).await, [Ok(()); NAMES]);
+        lab.network().partition(&[own], &["catalog-0-0", "catalog-0-1", "catalog-0-2"]);
+        let hasty = client.with_timeout(Duration::from_secs(3));
+        let is_refused = async |n: usize| {
+            let put = hasty.put(BUCKET, &n.to_string(), Bytes::new(), Default::default()).await;
+            put.is_err_and(|it| it.to_string().contains("cannot reach shard 0, and another can"))
+        };
+        let are_refused = async || join_all((0..NAMES * 2).map(is_refused)).await.contains(&true);
+        eventually("puts to the other shard are refused", are_refused).await;
+    });
+}
