@@ -61,11 +61,13 @@ bench: build
 	bench/compare/setup $(TARGET)/bench-venv
 	$(TARGET)/bench-venv/bin/python -m bench.compare compare $(BENCH)
 
-## Most tests wait far more than they compute, so their parts run side by side. The fault suite has
-## the machine to itself afterwards, because it counts the calls that are answered in time.
+## Most tests wait far more than they compute, so their parts run side by side. The simulators use every
+## core and would starve them, so those come first. The fault suite has the machine to itself afterwards,
+## because it counts the calls that are answered in time.
 ## One part can be run alone, after `make test-programs`: make test-rust/keeper test-go/sdk/go
 test: test-programs
 	@status=0; \
+	$(SIDE_BY_SIDE) --jobs=$(TEST_JOBS) $(SIMULATORS:%=timed/test-rust/%) || status=1; \
 	scripts/timed tests $(SIDE_BY_SIDE) --jobs=$(TEST_JOBS) $(addprefix timed/,$(TEST_PARTS)) || status=1; \
 	$(SIDE_BY_SIDE) timed/test-rust/faults || status=1; \
 	exit $$status
@@ -79,9 +81,10 @@ OWN_JOBS := env -u MAKEFLAGS -u MFLAGS
 # Always the same packages, or Cargo would choose other features, and build everything again.
 CARGO_TEST := $(OWN_JOBS) $(CARGO) test --locked --workspace --exclude keelhaul-python --no-fail-fast
 RUST_SUITES := $(sort $(basename $(notdir $(wildcard bench/*/tests/* crates/*/tests/* testing/*/tests/* testing/system/*))))
+SIMULATORS := $(filter sim_%,$(RUST_SUITES))
 # The longest come first, so that none of them is left to run alone at the end.
 TEST_PARTS := test-python test-s3 $(GO_MODULES:%=test-go/%) test-units test-packages \
-	$(addprefix test-rust/,rollback recover security keeper neighbours $(filter-out faults,$(RUST_SUITES)))
+	$(addprefix test-rust/,rollback recover security keeper neighbours $(filter-out faults $(SIMULATORS),$(RUST_SUITES)))
 
 test-programs: setup
 	scripts/setup debian drives go nspawn observers venv

@@ -96,7 +96,7 @@ async fn serve_node(gateway: Arc<Gateway>, role: Role, request: Bytes, stream: S
 async fn answer_node(gateway: &Gateway, role: Role, request: Bytes) -> Answer {
     match (role, NodeRequest::decode(request).map_err(validate::undecodable)?.operation) {
         (Role::Gateway, Some(Operation::ProbeShards(_))) => {
-            Ok(encode(&crate::left_out::probe_shards(gateway).await))
+            Ok(encode(&crate::left_out::probe_shards(&gateway.catalog).await))
         }
         (Role::Keeper, Some(Operation::Probe(_))) => Ok(encode(&gateway.prober.next().await)),
         (Role::Gateway, Some(Operation::Revoke(entry))) => {

@@ -6,18 +6,20 @@
 use std::future::ready;
 
 use futures::{StreamExt, stream};
+use keelhaul_catalog::Catalog;
 use keelhaul_model::cluster::node_request::{Operation, Probe};
 use keelhaul_model::cluster::{self, Unreached};
 use keelhaul_model::{Error, ErrorKind, ShardId};
 use keelhaul_mux::Dialer;
+use keelhaul_node::Node;
 use parking_lot::Mutex;
 use prost::Message;
 use rand::seq::SliceRandom;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
+use crate::own_memory::OwnMemory;
 use crate::probe::unreached_shards;
-use crate::state::Gateway;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
 /// More bears more dead gateways, and costs more connections while a shard is down.
@@ -57,12 +59,13 @@ impl LeftOut {
     }
 
     /// Never returns.
-    pub(crate) async fn inquire(&self, gateway: &Gateway) {
+    pub(crate) async fn inquire(&self, catalog: &Catalog, node: &Node, memory: &OwnMemory) {
         loop {
             if self.shards.lock().is_empty() {
                 self.wanted.notified().await;
             }
-            let (mut own, other) = tokio::join!(probe_shards(gateway), ask_another(gateway));
+            let (mut own, other) =
+                tokio::join!(probe_shards(catalog), ask_another(catalog, node, memory));
             own.shards.retain(|it| other.as_ref().is_some_and(|other| !other.shards.contains(it)));
             *self.shards.lock() = own.shards;
             sleep(CHECK_EVERY).await;
@@ -70,15 +73,15 @@ impl LeftOut {
     }
 }
 
-pub(crate) async fn probe_shards(Gateway { catalog, maps, .. }: &Gateway) -> Unreached {
-    let map = maps.borrow().clone();
+pub(crate) async fn probe_shards(catalog: &Catalog) -> Unreached {
+    let map = catalog.map().await;
     Unreached { shards: unreached_shards(catalog, &map).await, ..Unreached::default() }
 }
 
-async fn ask_another(Gateway { maps, memory, node, .. }: &Gateway) -> Option<Unreached> {
+async fn ask_another(catalog: &Catalog, node: &Node, memory: &OwnMemory) -> Option<Unreached> {
     let (budget, at_once) = memory.for_gateways();
     let dialer = &Dialer { budget: budget.clone(), ..node.dialer(Default::default()) };
-    let mut others = maps.borrow().gateways.clone();
+    let mut others = catalog.map().await.gateways.clone();
     others.retain(|it| it.name != node.name());
     others.shuffle(&mut rand::rng());
     let ask = |other: cluster::Gateway| async move {

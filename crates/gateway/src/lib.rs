@@ -211,7 +211,7 @@ async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
         () = gateway.contact.keep(&gateway.catalog, &gateway.maps, &gateway.storage) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.expire_cache() => {}
-        () = gateway.left_out.inquire(gateway) => {}
+        () = gateway.left_out.inquire(&gateway.catalog, &gateway.node, &gateway.memory) => {}
         () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}
         () = gateway.welcomes.watch(gateway) => {}
         () = gateway.refresh_map_when_doubted() => {}
