@@ -304,8 +304,8 @@
 - [A lifecycle rule that an operator had removed came back, and deleted](bugs/lifecycle-rule-had-two-homes.md).
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
 - [Watches of a dead shard stopped reads of sound ones](bugs/lists-of-a-dead-shard-stop-reads-of-settings.md).
-- [Metadata as real clients sign, encode and read it was refused](bugs/metadata-outside-ascii-is-refused.md).
 - [A name of 1,024 bytes stopped `undo` and `rm -r`](bugs/longest-name-cannot-be-undone.md).
+- [Metadata as real clients sign, encode and read it was refused](bugs/metadata-outside-ascii-is-refused.md).
 - [A URL said NoSuchBucket after a put in that bucket had succeeded](bugs/missing-bucket-is-remembered.md).
 - [A delete with an empty or misspelt version id removed the current object](bugs/misspelt-version-id-deletes-the-object.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
