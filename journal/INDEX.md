@@ -348,6 +348,7 @@
 - [One slow commit made an undo of a whole bucket fail](bugs/undo-is-refused-after-a-slow-commit.md).
 - [Downloads on sockets that were never read starved their own tenant](bugs/unread-sockets-starve-their-own-tenant.md).
 - [After the upgrade, a keyed multi-delete was applied again](bugs/upgrade-applies-a-multi-delete-again.md).
+- [After the upgrade from `ef32bf44`, the repeat of a tagging was refused](bugs/upgrade-refuses-a-repeated-tagging.md).
 - [A resumed upload was confirmed though its bytes were known to be lost](bugs/upload-is-confirmed-with-lost-bytes.md).
 - [Uploads that ended during a pause of the catalog deadlocked their gateway](bugs/uploads-deadlock-on-working-memory.md).
 - [A URL for a put could lock its object for 100 years](bugs/url-for-a-put-locks-its-object.md).

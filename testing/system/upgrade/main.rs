@@ -184,3 +184,30 @@ fn o_124_a_change_of_the_second_format_is_finished_and_a_cancelled_rule_stays_so
         assert_eq!(cluster.run(&["cat", "kh://takes/kept"]), "frames");
     });
 }
+
+#[test]
+fn a_tagging_and_a_copy_that_have_receipts_of_format_1_are_replayed() {
+    upgrade("ef32bf44-tagged", |cluster, told, _| {
+        cluster.start_all();
+        let front = told.front(cluster);
+        let tagging = |words: &str| {
+            front("/videos/source?tagging=", &Vec::from_iter(words.split(' ').map(String::from)))
+        };
+        let put = "-XPUT --data <Tagging><TagSet><Tag><Key>later</Key><Value>1</Value></Tag></TagSet></Tagging>";
+        tagging(put);
+        let repeat = tagging("-XDELETE -Hidempotency-key:job-17");
+        assert!(repeat.starts_with("HTTP/1.1 204"), "{repeat}");
+        assert!(tagging("-XGET").contains("later"), "it was applied again");
+        assert!(tagging(&format!("{put} -Hidempotency-key:job-17")).contains("Mismatch"));
+
+        let copy = |content_type| {
+            let words =
+                ["cp", "kh://videos/source", "kh://videos/typed", "--idempotency-key=job-17"];
+            cluster.command().args(words).arg(content_type).status().unwrap().code()
+        };
+        assert_eq!(
+            ["--content-type=video/mp4", "--content-type=a/b"].map(copy),
+            [Some(0), Some(4)]
+        );
+    });
+}

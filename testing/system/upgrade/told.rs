@@ -226,20 +226,26 @@ impl Told {
 
     /// Each repeat gets its first answer, and leaves the later object alone.
     pub(crate) fn check_s3_receipts(&self, cluster: &Cluster) {
-        let keys = cluster.dir().join("s3-keys.toml");
-        let front = Front::start(cluster.command().args(["s3", "--json", "--keys"]).arg(keys));
+        let front = self.front(cluster);
         assert!(!self.s3_writes.is_empty());
         for S3Write { path, words, etag } in &self.s3_writes {
-            let curl = |words: &[String]| {
-                let mut curl = Command::new("curl");
-                curl.args(["--silent", "--include"]).args(&self.s3_signing).args(words);
-                let output = curl.arg(format!("http://{}{path}", front.address())).output();
-                String::from_utf8(output.unwrap().stdout).unwrap()
-            };
+            let curl = |words: &[String]| front(path, words);
             let repeat = curl(words);
             assert!(repeat.starts_with("HTTP/1.1 200") && repeat.contains(etag), "{repeat}");
             let object = curl(&[]);
             assert!(object.ends_with("\r\nlater") && !object.contains(etag), "{object}");
+        }
+    }
+
+    /// Starts a front. The result gives its answer to curl, for a path and more words.
+    pub(crate) fn front(&self, cluster: &Cluster) -> impl Fn(&str, &[String]) -> String {
+        let keys = cluster.dir().join("s3-keys.toml");
+        let front = Front::start(cluster.command().args(["s3", "--json", "--keys"]).arg(keys));
+        move |path, words| {
+            let mut curl = Command::new("curl");
+            curl.args(["--silent", "--include"]).args(&self.s3_signing).args(words);
+            let output = curl.arg(format!("http://{}{path}", front.address())).output();
+            String::from_utf8(output.unwrap().stdout).unwrap()
         }
     }
 

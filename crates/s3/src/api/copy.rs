@@ -170,7 +170,7 @@ fn unless_marker(error: S3Error) -> S3Error {
 }
 
 /// A digest of what a request asks for, which is the same at every front (O-71).
-fn purpose(parts: &[Vec<u8>]) -> u64 {
+pub(super) fn purpose(parts: &[Vec<u8>]) -> u64 {
     let mut md5 = Md5::new();
     for part in parts {
         md5.update((part.len() as u64).to_be_bytes());

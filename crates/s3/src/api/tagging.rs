@@ -1,6 +1,7 @@
 //! The tags of objects and of buckets.
 
-use keelhaul_client::{Metadata, SetOptions};
+use keelhaul_client::{CopyOptions, ErrorKind, Metadata, SetOptions};
+use prost::Message;
 use s3s::dto::{
     DeleteBucketTaggingInput, DeleteBucketTaggingOutput, DeleteObjectTaggingInput,
     DeleteObjectTaggingOutput, GetBucketTaggingInput, GetBucketTaggingOutput,
@@ -10,6 +11,7 @@ use s3s::dto::{
 use s3s::{S3ErrorCode, S3Request, S3Result};
 
 use super::caller::Caller;
+use super::copy::purpose;
 use super::settings::{document, not_set, set_document};
 use super::version_id::Target;
 use crate::settings::{TAGS, from_xml, to_xml};
@@ -49,11 +51,24 @@ pub(super) async fn delete_object_tagging(
 async fn set_tags(caller: &Caller, target: Target<'_>, tags: Tags) -> S3Result<Option<String>> {
     let (key, version_id) = (caller.attempt.key(), target.id);
     let mut options = SetOptions { key, version_id, in_place: true, ..SetOptions::default() };
-    options.attributes = tags.stored_in(Metadata::default()).attributes.to_map();
+    let stored = tags.stored_in(Metadata::default());
+    options.attributes = stored.attributes.to_map();
     if options.attributes.is_empty() {
         options.remove_attributes.push(ATTRIBUTE.into());
     }
-    let changed = caller.client.set(target.bucket, target.name, options).await;
+    let Target { bucket, name, .. } = target;
+    let mut changed = caller.client.set(bucket, name, options).await;
+    if version_id.is_none()
+        && changed.as_ref().is_err_and(|it| it.cause_kind() == ErrorKind::KeyReused)
+    {
+        // In a receipt of catalog format 1, a tagging is a copy. One that is based on version 0 only asks.
+        let purpose = Some(purpose(&[b"tags".to_vec(), stored.encode_to_vec()]));
+        let (key, based_on) = (caller.attempt.key(), Some(0));
+        let options = CopyOptions { key, based_on, purpose, ..CopyOptions::default() };
+        changed = Box::pin(caller.client.copy(bucket, name, bucket, name, options))
+            .await
+            .map(|_| Default::default());
+    }
     Ok(target.shown(&target.explain(caller, changed).await?))
 }
 

@@ -38,6 +38,12 @@ pub(super) async fn copy_with(
         options.metadata = Some(merged(Some(source.metadata.unwrap_or_default()), changes, to));
         match client.copy(&from.bucket, &from.name, &to.bucket, &to.name, options.clone()).await {
             Err(error) if is_overtaken(&error) && attempts.next().is_some() => {}
+            Err(error) if error.cause_kind() == ErrorKind::KeyReused => {
+                // A receipt of catalog format 1 knows this copy by its changes, and by no purpose.
+                (options.based_on, options.purpose) = (Some(0), None);
+                options.metadata = Some(changes.clone());
+                return client.copy(&from.bucket, &from.name, &to.bucket, &to.name, options).await;
+            }
             outcome => return outcome,
         }
     }
