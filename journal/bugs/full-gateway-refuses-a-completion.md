@@ -7,6 +7,7 @@
 **Cause.** A completion, and a list of parts, asked for 1.5 MiB of lasting memory, which is refused and never waited for.
 
 **Fix.** Both wait for working memory, in which they read four parts at a time. They read more at once only if they can pay for it.
+An upload's beginning and its abort wait for working memory too, or a gateway that takes any put would refuse a larger file.
 
 **Cost.** At a full gateway, a completion makes a round trip to the catalog for every four parts.
 

@@ -214,7 +214,7 @@ fn decode(request: Bytes) -> (u64, u32, Option<Box<Via>>, Result<Operation, Erro
 }
 
 /// Each operation's future is boxed, so that a parked stream pays only for its own. The common ones,
-/// and those that wait or end an upload, take their working memory only while they need it.
+/// and those that wait or belong to an upload, take their working memory only while they need it.
 /// The rest are charged at once.
 fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer>, Error> {
     if call.session.pass.is_for_operator && !matches!(call.activity.kind(), Kind::Admin) {
@@ -229,6 +229,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         Operation::Put(_) | Operation::Get(_) | Operation::Head(_) | Operation::Delete(_) => {}
         Operation::Watch(_) | Operation::Follow(_) | Operation::Probe(_) => {}
         Operation::CompleteMultipart(_) | Operation::ListParts(_) => {}
+        Operation::CreateMultipart(_) | Operation::AbortMultipart(_) => {}
         Operation::Copy(_) => call.hold(WORK_BYTES + COPY_SOURCE_BYTES)?,
         _ => call.hold(WORK_BYTES)?,
     }
@@ -254,9 +255,9 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         }
         Operation::ListBuckets(list) => names::list_buckets(call, list).boxed(),
         Operation::ListUsage(list) => crate::quotas::list_usage(call, list).boxed(),
-        Operation::CreateMultipart(it) => multipart::create(call, it).boxed(),
+        Operation::CreateMultipart(it) => call.work(move || multipart::create(call, it)).boxed(),
         Operation::CompleteMultipart(it) => multipart::complete(call, it).boxed(),
-        Operation::AbortMultipart(it) => multipart::abort(call, it).boxed(),
+        Operation::AbortMultipart(it) => call.work(move || multipart::abort(call, it)).boxed(),
         Operation::ListParts(it) => multipart::list_parts(call, it).boxed(),
         Operation::ListMultiparts(it) => multipart::list(call, it).boxed(),
         Operation::AdminStatus(_) => admin::status(call).boxed(),
