@@ -306,6 +306,19 @@ async fn o_163_an_upload_hides_its_object_only_while_its_gateway_lives() {
     eventually("the object is followed", is_object).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn o_163_a_resting_upload_is_not_taken_for_dead_beside_a_busy_rival() {
+    let farm = Farm::single().await;
+    farm.put("a", &Bytes::from("saved")).await;
+    let mut earlier = begin(&farm.client, b"earlier").await;
+    let _later = begin(&farm.client, b"later").await;
+    for _ in 0..45 {
+        earlier.write(vec![0; 8 * MIB]).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(first_followed(&farm.client).await == b"later");
+}
+
 /// A process that has begun a live upload of "a", and waits for more.
 async fn spawn_writer(farm: &Farm) -> Child {
     let mut command = farm.cluster.command();

@@ -121,16 +121,18 @@ impl Objects<'_> {
         (writer, attempt): (u64, UploadId),
         waiter: &mut Waiter,
     ) -> Result<Challenge> {
-        let (_, values, _) = self
+        let (_, values, age) = self
             .read_and_watch((bucket, name), |at| vec![at.live(), at.object()], 1, waiter)
             .await?;
         let roster = decode_value::<Roster>(&values[0])?.unwrap_or_default();
-        let is_due = |it: &Listed| it.is_challenged || it.attempt != attempt;
+        let after = values[1].is_some().then_some(SILENCE_LIMIT / 3);
+        let is_old = |it: &Listed| after.is_some_and(|after| age(it.stamp_ms) >= after);
+        let is_due = |it: &Listed| it.is_challenged || it.attempt != attempt || is_old(it);
         let own = || roster.uploads.iter().filter(|it| it.writer == writer);
         Ok(Challenge {
             at_once: own().any(is_due),
             at_next_bytes: own().any(|it| it.is_stale),
-            after: values[1].is_some().then_some(SILENCE_LIMIT / 3),
+            after,
         })
     }
 
