@@ -53,8 +53,10 @@ class Bucket:
             raise Dropped
         return answer
 
-    async def http(self, method: str, name: str, query: Any = None, *rest: Any) -> Any:
-        call, client = {"limit": 45, "bucket": self.name}, S3(self.load.scene)
+    async def http(
+        self, method: str, name: str, query: Any = None, *rest: Any, limit: float = 45
+    ) -> Any:
+        call, client = {"limit": limit, "bucket": self.name}, S3(self.load.scene)
         answer = await asyncio.to_thread(client.exchange, call, method, name, query, *rest)
         if not answer.is_whole or answer.status >= 500 and answer.status != 501:
             raise Dropped

@@ -27,6 +27,7 @@ import errands
 import live
 import mirrors
 import owners
+import sdk_retries
 import versions
 from clients import S3, Command, Native
 from libraries import Go, Python
@@ -40,7 +41,13 @@ KEEPS_VERSIONS = 0  # Its waiting tasks would crowd out the calls of the command
 IS_LOGGED, HAS_MIRRORS = 7, 8
 ERRANDS = {  # By the number of the process.
     1: [errands.copy_by_version],
-    2: [errands.use_a_site, errands.use_a_site],
+    2: [
+        errands.use_a_site,
+        errands.use_a_site,
+        sdk_retries.write_in_every_way,
+        sdk_retries.share_a_counter,
+        sdk_retries.outlast_a_retention,
+    ],
     3: [
         errands.change_the_policy,
         chores.move_or_sync,

@@ -154,7 +154,7 @@ async def recount(load: Any, bucket: str) -> None:
     """The bucket is quiet if it lists the same before and after."""
     for _ in range(5):
         entries = await list_versions(load, bucket)
-        _, page = await settle(load, lambda link: link.page("list_usage", {}))
+        _, page = await settle(load, lambda link: link.page("list_usage", {1: bucket[:-1]}))
         if entries is not None and entries == await list_versions(load, bucket):
             rows = (decode(row) for number, row in fields(page or b"") if number == 1)
             usage = decode({it[1].decode(): it.get(2, b"") for it in rows}.get(bucket, b""))
