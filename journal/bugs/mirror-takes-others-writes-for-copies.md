@@ -13,6 +13,9 @@ Another copied an object onto itself at the second site, to restart its expiry. 
 that it will get, and the mark has that too. To have servers drop the mark was considered, but every client that copies a tag
 would have had to do so as well. A recovery of a bucket that keeps no versions forgets all ids, so there the digest alone counts.
 
+A test of that fix recovered a destination twice, and kept versions in between, so a place now remembers the origins that it has seen
+(`a_copy_is_known_though_its_id_is_that_of_an_earlier_recovery`). A mirror that did not run between the two still needs `--forget`.
+
 **Cost.** None: the mark still has 16 bytes, and the earlier form was never released.
 
 **Test.** `what_others_make_of_copies_is_not_taken_for_a_copy`.

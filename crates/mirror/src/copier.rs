@@ -34,7 +34,7 @@ pub(crate) struct Copier {
     pub(crate) lanes: Lanes,
     pub(crate) echoes: Echoes,
     pub(crate) source_origin: u64,
-    pub(crate) dest_origin: u64,
+    pub(crate) dest_origins: Vec<u64>,
     /// As in the place.
     pub(crate) adopted_ms: u64,
     /// The version that a recovery gave the destination's objects, unless they have all been read since.
@@ -71,8 +71,12 @@ impl Copier {
     fn marks<'a>(&'a self, pair: &'a Pair) -> Marks<'a> {
         let Route { source, dest, .. } = &self.route;
         Marks {
-            from: End { bucket: &source.bucket, name: &pair.from, origin: self.source_origin },
-            to: End { bucket: &dest.bucket, name: &pair.to, origin: self.dest_origin },
+            from: End {
+                bucket: &source.bucket,
+                name: &pair.from,
+                origins: std::slice::from_ref(&self.source_origin),
+            },
+            to: End { bucket: &dest.bucket, name: &pair.to, origins: &self.dest_origins },
         }
     }
 

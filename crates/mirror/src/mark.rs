@@ -14,8 +14,8 @@ pub(crate) fn labels(object: &ObjectInfo) -> (Metadata, Tag) {
 pub(crate) struct End<'a> {
     pub(crate) bucket: &'a str,
     pub(crate) name: &'a str,
-    /// Of its cluster. A recovery gives that to every object as its version.
-    pub(crate) origin: u64,
+    /// Of its cluster. Each recovery gives a new one to every object as its version.
+    pub(crate) origins: &'a [u64],
 }
 
 /// The marks of the copies from one name to another.
@@ -44,7 +44,7 @@ impl Marks<'_> {
     pub(crate) fn original_of(self, object: &ObjectInfo) -> Option<u64> {
         let (version, rest) = object.tag.as_ref()?.copy_of.split_first_chunk()?;
         let id = rest.strip_prefix(&self.seal(object))?;
-        (id == short(object.id()) || object.id() == self.to.origin)
+        (id == short(object.id()) || self.to.origins.contains(&object.id()))
             .then_some(u64::from_be_bytes(*version))
     }
 

@@ -113,7 +113,7 @@ impl Mirror {
                 lanes: Lanes::new(self.source.connections().min(self.dest.connections())),
                 echoes: Echoes::default(),
                 source_origin: place.source_origin,
-                dest_origin: place.dest_origin,
+                dest_origins: place.dest_origins(),
                 adopted_ms: place.adopted_ms(),
                 has_losses: place.dest_losses > 0,
                 unread_version: Some(place.dest_origin).filter(|it| *it != place.read_origin),

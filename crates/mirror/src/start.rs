@@ -15,6 +15,9 @@ use crate::route::{Folder, Route};
 /// For so long a mirror goes on copying between two saves of its place.
 const LAST_COPIES_MS: u64 = 2500;
 
+/// A place remembers so many recoveries of its destination.
+const MAX_ORIGINS: usize = 16;
+
 pub(crate) struct Start<'a> {
     pub(crate) source: &'a Client,
     pub(crate) dest: &'a Client,
@@ -115,6 +118,7 @@ impl Start<'_> {
             deletes: *deletes,
             source_origin: self.source.origin().await.map_err(Error::Source)?,
             dest_origin: self.dest.origin().await.map_err(Error::Dest)?,
+            former_origins: own.iter().flat_map(|it| it.dest_origins()).take(MAX_ORIGINS).collect(),
             id: rand::random(),
             adopted_ms: adopted_ms.or(Some(self.dest.date_ms().await.map_err(Error::Dest)?)),
             ..Place::default()

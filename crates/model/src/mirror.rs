@@ -56,11 +56,20 @@ pub struct Place {
     /// So many objects were known to be lost at the destination. While any is, a comparison reads each copy.
     #[prost(uint64, tag = "15")]
     pub dest_losses: u64,
+    /// The last few values that `dest_origin` has had before, latest first.
+    #[prost(uint64, repeated, tag = "16")]
+    pub former_origins: Vec<u64>,
 }
 
 impl Place {
     /// What the names of these documents begin with. Another format would have another number.
     pub const PREFIX: &str = "mirror-1:";
+
+    /// The present one, and then the former ones.
+    pub fn dest_origins(&self) -> Vec<u64> {
+        let former = self.former_origins.iter().copied().filter(|it| *it != self.dest_origin);
+        [self.dest_origin].into_iter().chain(former).collect()
+    }
 
     /// How long ago the destination was complete, or else how long the first copy has taken.
     pub fn lag_seconds(&self) -> f64 {

@@ -193,6 +193,7 @@ async fn an_object_that_is_written_again_with_the_same_bytes_begins_its_age_agai
     assert_eq!((written(&east).await, written(&west).await), dates);
 
     west.client.copy(BUCKET, "a", BUCKET, "a", Default::default()).await.unwrap();
+    assert!(mirror(&west.config(), &east.config(), BUCKET, "--forget").status().unwrap().success());
     west.mirror_once(&east, "");
     assert!(written(&east).await >= written(&west).await);
 }
@@ -353,4 +354,22 @@ async fn a_copy_that_the_destination_knows_to_be_lost_is_sent_again() {
     lose("cut", 3000).await;
     east.mirror_once(&west, "");
     assert!(read("cut").await.unwrap() == body(3000));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_is_known_though_its_id_is_that_of_an_earlier_recovery() {
+    let [east, west] = Site::pair();
+    let recover = || {
+        west.cluster.terminate("serve");
+        west.cluster.recover(&[]);
+        west.cluster.start_server(&[]);
+    };
+    east.put("film", 1).await;
+    east.mirror_once(&west, "");
+    recover();
+    east.mirror_once(&west, "");
+    west.run("bucket set kh://masters --keep-old 1d");
+    recover();
+    east.put("film", 2).await;
+    east.mirror_once(&west, "");
 }
