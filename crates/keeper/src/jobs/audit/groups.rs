@@ -266,7 +266,7 @@ fn forget_removed(map: &mut ClusterMap) {
 mod tests {
     use keelhaul_model::Epoch;
     use keelhaul_model::chunk::{GroupDigest, NodeStatus};
-    use keelhaul_model::cluster::{Group, Restored};
+    use keelhaul_model::cluster::{FormerMember, Group, Restored};
 
     use super::*;
     use crate::placement::first_map;
@@ -322,5 +322,14 @@ mod tests {
         survey.statuses.values_mut().flatten().for_each(|status| status.digests = vec![later]);
         survey.update_quorums(&mut old);
         assert!(needs_pass(&old));
+    }
+
+    #[test]
+    fn p1_h_a_former_member_is_kept_until_its_group_has_been_counted() {
+        let mut map = ClusterMap::clone(&after_a_restart().map);
+        map.groups[0].leavers.clear();
+        map.keeper.former_members = vec![FormerMember { node: NodeId(4), ..Default::default() }];
+        conclude(&mut map, &BTreeMap::new(), &BTreeMap::new());
+        assert_eq!(map.keeper.former_members.len(), 1);
     }
 }
