@@ -625,6 +625,7 @@
 - [Chunks that were open when a move began stayed short until it ended](bugs/chunks-stay-short-until-a-move-ends.md).
 - [`cluster add` deleted the folders of nodes that were still draining](bugs/cluster-add-wipes-draining-nodes.md).
 - [A commit that outlived its gateway escaped the audit](bugs/commit-outlives-its-gateway.md).
+- [A lost object stayed listed after it was deleted](bugs/deleted-lost-object-stays-listed.md).
 - [Deletes gave no room in a full index](bugs/deletes-give-no-room-in-a-full-index.md).
 - [A storage node's disk engine was outside its memory budget](bugs/disk-engine-outgrows-the-budget.md).
 - [A disk that was mounted in a running node's place went unnoticed](bugs/disk-mounted-in-a-running-nodes-place.md).

@@ -298,6 +298,19 @@ fn p1_h_disks_that_have_lain_unread_for_a_scrub_period_are_read_before_they_are_
 }
 
 #[test]
+fn p1_h_a_lost_object_that_shared_its_bytes_is_not_listed_once_it_is_deleted() {
+    let cluster = Harness::start(
+        Cluster::builder().storage(3).set("keeper.grace=1h").set("storage.scrub_pause=1s"),
+    );
+    let (damage, url) = (save_master(&cluster), &format!("kh://{BUCKET}/master"));
+    cluster.run(&["set", url, "--content-type=a/b"]);
+    damage();
+    cluster.wait_status("it is lost", |it| it["lost_objects"][0]["name"] == "master");
+    cluster.run(&["rm", url]);
+    cluster.wait_status("nothing is lost", |it| it["lost_chunks"] == 0);
+}
+
+#[test]
 fn p1_h_a_known_loss_outlasts_a_restart_of_the_storage_nodes() {
     let cluster = healthy_cluster(Cluster::builder().set("storage.scrub_rate=0B/s"));
     let (nodes, damage) = (cluster.names("storage"), save_master(&cluster));

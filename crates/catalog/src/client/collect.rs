@@ -37,6 +37,8 @@ const ALL_VERSIONS: RangeInclusive<Version> = Version::NONE..=Version(u64::MAX);
 enum Parts {
     All,
     OfOpenUploads,
+    /// The same, and nor does garbage count.
+    Needed,
 }
 
 /// The keeper's means of freeing chunks. Get it from [`Catalog::collector`](crate::Catalog::collector).
@@ -127,6 +129,16 @@ impl Collector<'_> {
     pub async fn live_references(self, owner: &Owner, uploads: &[UploadId]) -> Result<Vec<Layout>> {
         self.layouts(&self.position(owner).await?, uploads, Parts::OfOpenUploads, ALL_VERSIONS)
             .await
+    }
+
+    /// Those of the [live references](Self::live_references) that belong to a version or an upload.
+    /// Nothing may be deleted on the word of these.
+    pub async fn needed_references(
+        self,
+        owner: &Owner,
+        uploads: &[UploadId],
+    ) -> Result<Vec<Layout>> {
+        self.layouts(&self.position(owner).await?, uploads, Parts::Needed, ALL_VERSIONS).await
     }
 
     /// The attempts that hold a checkpoint for this name, and so may well be alive.
@@ -226,9 +238,17 @@ impl Collector<'_> {
         let relevant = |layout: Layout| Some(layout).filter(|it| it.extents.iter().any(matters));
 
         let mut layouts = Vec::new();
-        for referrer in Referrer::ALL {
+        let referrers = match parts {
+            // A shared layout outlasts its versions. Without it, an undo may come between two reads.
+            Parts::Needed => {
+                use Referrer::{Checkpoint, Kept, Object, Part};
+                [Checkpoint, Part, Object, Kept, Object, Kept]
+            }
+            _ => Referrer::ALL,
+        };
+        for referrer in referrers {
             let runs = match (referrer, parts) {
-                (Referrer::Part, Parts::OfOpenUploads) => {
+                (Referrer::Part, Parts::OfOpenUploads | Parts::Needed) => {
                     let if_open = |value: &Bytes| {
                         let Multipart { id, used, .. } = format::decode(value)?;
                         Ok(used.is_none().then(|| parts_of(position, id)))

@@ -306,7 +306,7 @@ impl<'a> Pass<'a> {
     ) -> Result<Vec<(&'r Reference, Presence)>, Error> {
         let Some((Reference { owner, .. }, _)) = unfound.first() else { return Ok(Vec::new()) };
         let uploads: Vec<_> = unfound.iter().map(|(it, _)| it.root.upload()).collect();
-        let layouts = self.keeper.catalog.collector().live_references(owner, &uploads).await?;
+        let layouts = self.keeper.catalog.collector().needed_references(owner, &uploads).await?;
         let roots = layouts.iter().flat_map(|layout| &layout.extents).filter_map(|it| it.chunk);
         let roots: HashSet<_> = roots.map(|chunk| ChunkKey::of(&chunk)).collect();
         let still_named = unfound.iter().filter(|(reference, _)| roots.contains(&reference.root));
