@@ -621,6 +621,7 @@
 - [The audit missed some uploads that committed after their chunks were lost](bugs/audit-misses-some-late-commits.md).
 - [The audit stood still while leaders' terms were short](bugs/audit-stands-still-in-short-terms.md).
 - [One bad sector stopped every start, or kept a node failing](bugs/bad-sector-in-a-table.md).
+- [A node on btrfs stayed full after most objects were deleted](bugs/btrfs-stays-full.md).
 - [One tenant's cancelled puts stopped other tenants' large uploads](bugs/cancelled-puts-fill-the-open-chunks.md).
 - [Chunks that were open when a move began stayed short until it ended](bugs/chunks-stay-short-until-a-move-ends.md).
 - [`cluster add` deleted the folders of nodes that were still draining](bugs/cluster-add-wipes-draining-nodes.md).

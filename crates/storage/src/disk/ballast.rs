@@ -122,7 +122,7 @@ impl File for BallastedFile {
         self.disk.with_room(|| self.file.write(&mut buffers.to_vec(), offset))
     }
 
-    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+    fn punch(&self, range: Range<u64>) -> io::Result<bool> {
         self.disk.with_room(|| self.file.punch(range.clone()))
     }
 

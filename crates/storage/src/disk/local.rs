@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use rustix::fs::{Advice, AtFlags, Dir, DirEntry, FallocateFlags, OFlags};
+use rustix::fs::{Advice, AtFlags, Dir, DirEntry, FallocateFlags, OFlags, SeekFrom};
 use rustix::io::{Errno, ReadWriteFlags};
 
 use super::{Disk, File, Mode, Reach, Stamp};
@@ -21,6 +21,9 @@ const GONE_POLL: Duration = Duration::from_secs(1);
 
 /// What a direct read's memory, offset and length must be multiples of.
 const DIRECT_GRAIN: usize = 4096;
+
+/// `BTRFS_SUPER_MAGIC`. That file system frees no part of an extent.
+const BTRFS: u32 = 0x9123_683e;
 
 /// `RWF_DONTCACHE`, which kernels before 6.14 and some filesystems refuse.
 const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
@@ -260,12 +263,15 @@ impl File for LocalFile {
         Ok(self.0.metadata()?.blocks() * 512)
     }
 
-    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+    fn punch(&self, range: Range<u64>) -> io::Result<bool> {
+        let stays_taken = rustix::fs::fstatfs(&self.0)?.f_type as u32 == BTRFS
+            && rustix::fs::seek(&self.0, SeekFrom::Data(range.start))
+                .is_ok_and(|at| at < range.end);
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
         match rustix::fs::fallocate(&self.0, flags, range.start, range.end - range.start) {
             // Then the space comes back only when the whole file is removed.
-            Err(Errno::OPNOTSUPP) => Ok(()),
-            outcome => Ok(outcome?),
+            Err(Errno::OPNOTSUPP) => Ok(false),
+            outcome => Ok(outcome.map(|()| stays_taken)?),
         }
     }
 }

@@ -130,7 +130,9 @@ pub trait File: Send + Sync {
     fn footprint(&self) -> io::Result<u64>;
 
     /// Gives a range's space back to the filesystem. It then reads as zeros.
-    fn punch(&self, range: Range<u64>) -> io::Result<()>;
+    ///
+    /// Says whether the space stays taken until the bytes that were written together with it are written again.
+    fn punch(&self, range: Range<u64>) -> io::Result<bool>;
 
     /// Reads into a new buffer.
     fn read_vec(&self, offset: u64, length: usize, reach: Reach) -> io::Result<Vec<u8>> {

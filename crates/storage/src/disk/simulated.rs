@@ -407,7 +407,7 @@ impl File for SimulatedFile {
         Ok((self.disk.state().inodes[self.inode].allocated.len() * SECTOR) as u64)
     }
 
-    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+    fn punch(&self, range: Range<u64>) -> io::Result<bool> {
         let state = &mut *self.disk.state();
         state.step_or_fail()?;
         let inode = &mut state.inodes[self.inode];
@@ -418,6 +418,6 @@ impl File for SimulatedFile {
         for sector in range.start.div_ceil(SECTOR)..range.end / SECTOR {
             inode.allocated.remove(&sector);
         }
-        Ok(())
+        Ok(false)
     }
 }

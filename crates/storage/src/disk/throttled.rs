@@ -214,7 +214,7 @@ impl File for ThrottledFile {
         self.file.sync()
     }
 
-    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+    fn punch(&self, range: Range<u64>) -> io::Result<bool> {
         self.device.work(("punch", &self.name), 1, 0);
         self.file.punch(range)
     }

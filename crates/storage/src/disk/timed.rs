@@ -150,7 +150,7 @@ impl File for TimedFile {
         self.file.footprint()
     }
 
-    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+    fn punch(&self, range: Range<u64>) -> io::Result<bool> {
         self.calls.time(|| self.file.punch(range))
     }
 }

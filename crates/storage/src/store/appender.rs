@@ -36,7 +36,7 @@ const SYNC_AFTER_BYTES: u64 = 4 << 20;
 const SPINNING_SYNC_AFTER_BYTES: u64 = 32 << 20;
 
 /// So many waiting runs go in one write, unless small requests would have to wait behind it.
-const MAX_JOINED_RUNS: usize = 4;
+pub(super) const MAX_JOINED_RUNS: usize = 4;
 
 /// A write and its seals cost a spinning disk six seeks. So beside reads or repair, it is given them no more
 /// often than this, unless the buffer is filling. Longer leaves more seeks for reads, and delays seals.

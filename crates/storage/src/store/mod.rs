@@ -29,6 +29,7 @@ mod epochs;
 mod error;
 mod files;
 mod heap;
+mod holes;
 mod index;
 mod index_memory;
 mod live;

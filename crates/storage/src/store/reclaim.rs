@@ -124,7 +124,7 @@ impl Reclaimer<'_> {
         let Some(holes) = &garbage.holes else { return self.0.files.remove(id) };
         match self.0.files.writer(id) {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-            opened => opened.and_then(|file| holes.iter().try_for_each(|h| file.punch(h.clone()))),
+            opened => opened.and_then(|file| super::holes::punch(&*file, holes)),
         }
     }
 

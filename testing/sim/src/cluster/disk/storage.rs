@@ -286,7 +286,7 @@ impl File for OpenFile {
         Ok(lock(&self.inode).footprint())
     }
 
-    fn punch(&self, range: Range<u64>) -> io::Result<()> {
+    fn punch(&self, range: Range<u64>) -> io::Result<bool> {
         let mut inode = lock(&self.inode);
         let end = inode.cached.size.min(range.end as usize);
         for (number, part) in pages_of(end.min(range.start as usize)..end) {
@@ -297,6 +297,6 @@ impl File for OpenFile {
             }
             inode.dirty.insert(number);
         }
-        Ok(())
+        Ok(false)
     }
 }
