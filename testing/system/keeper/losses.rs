@@ -171,7 +171,9 @@ fn p1_c_a_node_that_dies_in_mid_drain_with_the_last_copies_is_not_removed() {
         })
     };
     wait_for_it("its groups have moved on without it", &|status| {
-        let has_copied = cluster.keeper_metric("repaired_chunks_total") >= 200.0;
+        // A keeper that loses the lead does not count the copies that were under way.
+        let nodes = status["nodes"].as_array().into_iter().flatten();
+        let has_copied = nodes.filter_map(|it| it["chunks"].as_u64()).sum::<u64>() >= 300;
         has_copied && status["moving_groups"] == 0 && status["unreachable_chunks"] == 50
     });
     let audits = cluster.keeper_metric("audits_total");
