@@ -20,13 +20,29 @@ that came after it.
 
 In one run a member crashes, and comes back with its disk. In the other it comes back with an old copy, and its
 later writes are also on the dead member but not on the third. The two that run cannot tell which. Serving in the
-second would let a node vote before it has caught up. Notes do not settle it: they cover every write that was
-confirmed, but not every write that was read.
+second would let a node vote before it has caught up. Notes now [cover every write that was read](bugs/version-that-was-read-vanishes.md),
+so this is no longer a proof. But the two ways that we have thought through each break a promise, and neither was built.
+
+| Way | What goes wrong |
+|---|---|
+| The two go on, and the notes judge. That is the override, made automatic. | With one old disk the shard then stops, and stays so when the third returns, as `p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes` shows. Today it needs no operator. To ask the notes before the vote would mend that. But changes of the cluster map are answered without notes, so one old disk could still undo one, and have its epoch issued twice. Nor do notes record votes. |
+| While the third is away, each of the two pledges to act only with the other. | They must then both release the third. If a partition moves from it to one of them, a sound majority is down. And it does not help when both faults come at once. |
+
+What is left to try is a note for every term and every change of the map, with the notes asked before the vote.
 
 ## Every disk is equally old
 
 Put the members and the storage nodes on copies from one instant, and restart all else. The disks are then those
 that a power cut at that instant leaves. A cluster must come back from a power cut by itself, so it does here too.
+
+So only something that the copies leave out can tell, and it must have been written before each answer.
+
+| Such a witness | Why it is no fix |
+|---|---|
+| Other shards, or a disk for each gateway | It would notice the test's case, which spares the root. With those disks copied too, the runs are alike again. |
+| The wall clock | A power cut may last as long as the copies are old. |
+| An operator's consent after a full stop | The cluster must start with no operator. |
+| A TPM's counter, or a second site | Not every cluster has one, and a virtual machine's snapshot includes its TPM. |
 
 ## An island
 
