@@ -186,3 +186,9 @@ class SdkRetries(RawCase):
         for number, status in [(1, 200), (2, 500)]:
             headers = attempt(number, "call") | {"x-amz-bucket-object-lock-enabled": "true"}
             self.assertEqual(self.signed("PUT", "", b"", headers)[0], status)
+
+    def test_every_attempt_to_remove_a_locked_version_is_refused(self):
+        self.tool("keelhaul", "bucket", "set", f"kh://{self.bucket}", "--keep-old=1d", "--lock")
+        target = "/a?versionId=" + self.put("a")["VersionId"]
+        for marks in attempt(1, "call"), attempt(2, "call"), {"Idempotency-Key": "job"}:
+            self.assert_error(self.signed("DELETE", target, b"", marks), 403, "AccessDenied")

@@ -18,6 +18,7 @@ pub struct Error {
     found_nothing: bool,
     over_quota: bool,
     went_back: bool,
+    locked: bool,
     reason: String,
     cause: Option<Arc<io::Error>>,
 }
@@ -30,6 +31,7 @@ impl Error {
             found_nothing: false,
             over_quota: false,
             went_back: false,
+            locked: false,
             reason: reason.into(),
             cause: None,
         }
@@ -78,6 +80,11 @@ impl Error {
     /// Whether the bucket that a copy has not found is its source's. That is its key's result.
     pub fn lacks_source_bucket(&self) -> bool {
         self.found_nothing && self.kind == ErrorKind::BucketNotFound
+    }
+
+    /// Whether it is a version's lock that forbids a write, and no want of rights. That is its key's result.
+    pub fn is_locked(&self) -> bool {
+        self.locked
     }
 
     /// Whether storage is full only for this tenant or bucket, which has reached its quota. Like
@@ -175,8 +182,15 @@ impl Fault {
         let kind = self.kind();
         match self {
             Self::Answered(model::Error {
-                found_nothing, over_quota, went_back, reason, ..
-            }) => Error { found_nothing, over_quota, went_back, ..Error::new(kind, reason) },
+                found_nothing,
+                over_quota,
+                went_back,
+                locked,
+                reason,
+                ..
+            }) => {
+                Error { found_nothing, over_quota, went_back, locked, ..Error::new(kind, reason) }
+            }
             Self::Lost(reason) => Error::new(kind, reason),
             Self::Garbled(reason) => Error::new(kind, reason),
             Self::Fatal(error) | Self::Impossible(error) => error,

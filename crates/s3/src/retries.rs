@@ -87,7 +87,8 @@ impl Attempt {
         use S3ErrorCode::{AccessDenied, InvalidBucketState, NoSuchBucket, NoSuchVersion};
         let cause = cause_of(&error);
         let may_differ = match error.code() {
-            AccessDenied | InvalidBucketState => true,
+            AccessDenied => !cause.is_some_and(Error::is_locked),
+            InvalidBucketState => true,
             // A request that no front has read yet cannot be told from a new one (O-74).
             NoSuchBucket => !cause.is_some_and(Error::lacks_source_bucket),
             // Each attempt looks for the version `null` anew.
