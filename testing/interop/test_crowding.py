@@ -18,6 +18,7 @@ from .harness import (
     key_entry,
     noise,
 )
+from .relay import Relay
 
 
 class Crowding(RawCase):
@@ -73,6 +74,18 @@ class Crowding(RawCase):
             self.s3 = self.front.client((name, "secret"))
             self.put(name, noise(MIB))
             self.assert_holds(name, noise(MIB))
+
+    def test_an_idle_key_knows_the_gateways_that_others_have_discovered(self):
+        relay, entry = self.enterContext(Relay()), '[[key]]\naccess_key = "{}"\nsecret_key = "s"\n'
+        config = relay.config()
+        config.write_text(config.read_text().replace("discover = false", ""))
+        (self.folder / "keys.toml").write_text(entry.format("one") + entry.format("two"))
+        self.use_front("--config", config, "--keys", self.folder / "keys.toml")
+        relay.flowing.clear()
+        self.addCleanup(relay.flowing.set)
+        for name in "one", "two":
+            self.s3 = self.front.client((name, "s"))
+            self.assertEqual(self.names(), [])
 
     def test_p5_stalled_uploads_stop_no_download_at_a_gateway_with_few_streams(self):
         folder = self.new_cluster("--set=gateway.max_streams=16")

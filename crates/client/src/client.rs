@@ -204,6 +204,16 @@ impl Client {
         Some(self.pool().max_streams()).filter(|it| *it < u32::MAX)
     }
 
+    /// The addresses of the gateways that it knows of, and has not found failing.
+    pub fn known_gateways(&self) -> Vec<String> {
+        self.pool().gateways()
+    }
+
+    /// Takes in another client's [`known_gateways`](Self::known_gateways), unless `discover` is off.
+    pub fn learn_gateways(&self, addresses: Vec<String>) {
+        self.pool().learn(addresses);
+    }
+
     /// Drops every connection with no GOAWAY, as a failing network would. The pool dials again
     /// at once, and operations carry on.
     pub fn drop_connections(&self) {

@@ -222,7 +222,7 @@ impl Account {
     /// This waits for one connection, so a gateway that is down delays nothing.
     async fn check(&self, time: Duration) -> keelhaul_client::Result<()> {
         let client = self.clients.lease_in_passing()?.with_timeout(time);
-        client.new_key().await.map(drop)
+        client.new_key().await.map(|_| self.clients.common.learn_from(&client))
     }
 
     /// Fails unless the token grants all these `verbs` on `name`, which is empty for the bucket itself.

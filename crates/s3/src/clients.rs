@@ -32,6 +32,7 @@ pub(crate) struct Common {
     pub(crate) budget: Budget,
     pub(crate) room_for_lists: Arc<Semaphore>,
     streams_per_connection: AtomicU32,
+    gateways: Mutex<Vec<String>>,
 }
 
 impl Common {
@@ -40,21 +41,30 @@ impl Common {
             budget,
             room_for_lists: Room::of_a_front(),
             streams_per_connection: STREAMS_PER_CONNECTION.into(),
+            gateways: Mutex::default(),
         })
     }
 
-    /// A quarter of the streams are for requests that use several at once: copies and multi-deletes.
-    fn requests_per_connection(&self, clients: &[Arc<Client>]) -> usize {
-        if let Some(named) = clients.iter().filter_map(|it| it.streams_per_connection()).min() {
+    /// Keeps what a connected `client` has learnt of the cluster, for those that are made later.
+    pub(crate) fn learn_from(&self, client: &Client) {
+        if let Some(named) = client.streams_per_connection() {
             self.streams_per_connection.fetch_min(named, Relaxed);
         }
+        let known = client.known_gateways();
+        if !known.is_empty() {
+            *self.gateways.lock() = known;
+        }
+    }
+
+    /// A quarter of the streams are for requests that use several at once: copies and multi-deletes.
+    fn requests_per_connection(&self) -> usize {
         (self.streams_per_connection.load(Relaxed) as usize * 3 / 4).max(1)
     }
 }
 
 pub(crate) struct Clients {
     pub(crate) config: Config,
-    common: Arc<Common>,
+    pub(crate) common: Arc<Common>,
     /// Every reference to one, but this, is a request that uses it.
     clients: Mutex<Vec<Arc<Client>>>,
     last_used: Mutex<Option<Instant>>,
@@ -87,7 +97,7 @@ impl Clients {
     pub(crate) fn lease_in_passing(&self) -> Result<ClientLease> {
         let requests = |client: &Arc<Client>| Arc::strong_count(client) - 1;
         let mut clients = self.clients.lock();
-        let capacity = self.config.connections * self.common.requests_per_connection(&clients);
+        let capacity = self.config.connections * self.common.requests_per_connection();
         while let [.., previous, last] = &clients[..]
             && requests(last) == 0
             && requests(previous) < capacity / 2
@@ -99,6 +109,7 @@ impl Clients {
         }
         let builder = Client::builder(self.config.clone()).budget(self.common.budget.clone());
         let client = Arc::new(builder.release_stalled_after(STALL_TIME).build()?);
+        client.learn_gateways(self.common.gateways.lock().clone());
         clients.push(client.clone());
         Ok(ClientLease { counted: client, view: None })
     }

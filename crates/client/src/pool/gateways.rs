@@ -82,6 +82,12 @@ impl Gateways {
         self.assign(&added, is_first);
     }
 
+    /// The members that are not failing.
+    pub(super) fn sound(&self) -> Vec<String> {
+        let sound = self.known.iter().filter(|it| it.is_member && it.failing.is_none());
+        sound.map(|it| it.address.to_string()).collect()
+    }
+
     /// Has the first subchannel begin at an assigner. Clients that know the same gateways take the same
     /// ones for those.
     pub(super) fn turn_to_assigner(&mut self) {

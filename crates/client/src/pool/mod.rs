@@ -145,6 +145,16 @@ impl Pool {
         self.directory.max_streams.load(std::sync::atomic::Ordering::Relaxed)
     }
 
+    pub(crate) fn gateways(&self) -> Vec<String> {
+        self.directory.gateways.lock().sound()
+    }
+
+    pub(crate) fn learn(&self, gateways: Vec<String>) {
+        if self.directory.discover {
+            self.directory.gateways.lock().learn("", gateways);
+        }
+    }
+
     pub(crate) fn size(&self) -> usize {
         self.subchannels.len()
     }
