@@ -579,6 +579,7 @@
 - [A repeated `cp` to another cluster failed once its source had changed](bugs/repeated-cp-to-another-cluster-fails.md).
 - [A repeated `finish` failed for certain, though it was saved](bugs/repeated-finish-is-called-a-failure.md).
 - [The repeat of a put saved only what was left of its source](bugs/repeated-put-saves-what-is-left-of-its-source.md).
+- [A repeated undo reverted a newer write](bugs/repeated-undo-reverts-a-newer-write.md).
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [`admin restart` could succeed with every front dead](bugs/restart-leaves-every-front-dead.md).
 - [Restarts went by another cluster's health, an old bundle, or too short a wait](bugs/restarts-go-by-the-wrong-facts.md).

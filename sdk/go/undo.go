@@ -94,6 +94,10 @@ func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOpt
 	if u.Version != 0 && len(u.counts) == 0 {
 		return refuse(ErrVersionGone, "the name has no such version")
 	}
+	if u.overwritten != "" {
+		_, err := refuse(ErrConditionFailed, fmt.Sprintf("names such as %q were put back before, and have been written since, so all but those are done: to put those back again, go back to a time just after the earlier undo", u.overwritten))
+		return u.counts, err
+	}
 	return u.counts, nil
 }
 
@@ -110,6 +114,12 @@ type undo struct {
 	latest *pb.ObjectInfo
 	// doubt about the latest's date matters only if the name has an older version.
 	doubt string
+	// isWritten says that it has an object, which no undo made.
+	isWritten bool
+	// putBack has the ids of its versions that were put back, and have been written over since.
+	putBack map[uint64]bool
+	// overwritten is a name that was spared for that.
+	overwritten string
 }
 
 type undoStep struct {
@@ -129,6 +139,7 @@ func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 		isLatest := entry.Name != u.name
 		if isLatest {
 			u.doubt = ""
+			u.putBack, u.isWritten = map[uint64]bool{}, entry.ReplacedMs == nil && !entry.Marker && entry.Object.GetRestoredFrom() == 0
 			if u.name, u.latest = entry.Name, entry.Object; entry.ReplacedMs != nil {
 				u.latest = &pb.ObjectInfo{}
 			}
@@ -141,6 +152,9 @@ func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 		if u.doubt != "" && !isLatest {
 			return u.doubt
 		}
+		if u.isWritten {
+			u.putBack[info.GetRestoredFrom()] = true
+		}
 		if latest == nil || !u.wants(entry) {
 			continue
 		}
@@ -152,6 +166,8 @@ func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 			outcome = Unchanged
 		} else if latest.ModifiedMs > u.beganMs {
 			outcome = WrittenMeanwhile
+		} else if u.Version == 0 && u.putBack[id] {
+			outcome, u.overwritten = WrittenMeanwhile, entry.Name
 		}
 		u.steps = append(u.steps, undoStep{Undone{entry.Name, info.GetVersion(), int64(info.GetSize()), outcome}, latest.Version, latest.RestoredFrom == id})
 	}

@@ -1,6 +1,7 @@
 package keelhaul_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"testing"
@@ -80,6 +81,24 @@ func TestO137AnUndoSparesNewNamesAndWritesMadeMeanwhile(t *testing.T) {
 	s.expect(name(count-2), []byte("good"))
 	s.expect(name(count-1), []byte("meanwhile"))
 	s.expect("show/new", []byte("new"))
+}
+
+func TestO137ARepeatedUndoSparesWhatWasWrittenOverItsWorkAndSaysSo(t *testing.T) {
+	s, ctx := newKeepingStore(t, time.Hour, nil), t.Context()
+	s.put("a", []byte("good"))
+	options := &keelhaul.UndoOptions{Prefix: true, Time: s.put("b", []byte("good")).Modified}
+	time.Sleep(2 * time.Millisecond)
+	for _, name := range []string{"a", "b"} {
+		s.put(name, []byte("bad"))
+	}
+	must(s.Undo(ctx, s.bucket, "", options))
+	s.put("a", []byte("newer"))
+	must(s.Delete(ctx, s.bucket, "b", nil))
+	if _, err := s.Undo(ctx, s.bucket, "", options); !errors.Is(err, keelhaul.ErrConditionFailed) {
+		t.Error(err)
+	}
+	s.expect("a", []byte("newer"))
+	s.expect("b", []byte("good"))
 }
 
 func TestNoUndoDestroysAVersionThatWouldNotBeKept(t *testing.T) {

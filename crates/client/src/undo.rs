@@ -3,6 +3,8 @@
 //! It lists their versions, and makes each old one current with a set, on the condition that the name
 //! has not changed since it was listed. No bytes move, and what an undo replaces is kept like any version.
 
+use std::collections::HashSet;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, Fuse};
@@ -83,12 +85,29 @@ impl Client {
         options: UndoOptions,
     ) -> impl Stream<Item = Result<Undone>> + Send + use<> {
         let (client, bucket, dry_run) = (self.clone(), bucket.to_owned(), options.dry_run);
-        let planner = stream::once(Planner::start(client.clone(), bucket.clone(), options));
+        let overwritten = Arc::<OnceLock<String>>::default();
+        let planner = stream::once(Planner::start(
+            client.clone(),
+            bucket.clone(),
+            options,
+            overwritten.clone(),
+        ));
         let plans = planner.map_ok(|it| stream::try_unfold(it, Planner::next_steps)).try_flatten();
         let steps = plans.map_ok(|steps| stream::iter(steps.into_iter().map(Ok))).try_flatten();
         let take = move |step: Step| step.take(client.clone(), bucket.clone(), dry_run);
-        steps.map_ok(take).try_buffer_unordered(PARALLEL_SETS)
+        let verdict =
+            stream::once(async move { stream::iter(overwritten.get().map(|it| Err(spared(it)))) });
+        steps.map_ok(take).try_buffer_unordered(PARALLEL_SETS).chain(verdict.flatten())
     }
+}
+
+/// Nothing tells a sound write over an undo's work from the same damage again, so the caller must choose.
+fn spared(name: &str) -> Error {
+    let reason = format!(
+        "names such as {name:?} were put back before, and have been written since, so all but those \
+         are done: to put those back again, go back to a time just after the earlier undo"
+    );
+    Error::new(ErrorKind::ConditionFailed, reason)
 }
 
 struct Step {
@@ -140,12 +159,21 @@ struct Planner {
     latest: Option<ObjectInfo>,
     /// It matters only if the name has an older version.
     doubt_of_latest: Result<()>,
+    /// If it has an object that no undo made, the ids of the versions that were put back before that.
+    put_back: Option<HashSet<u64>>,
+    /// A name that was spared for that.
+    overwritten: Arc<OnceLock<String>>,
     has_planned: bool,
     recursive: bool,
 }
 
 impl Planner {
-    async fn start(client: Client, bucket: String, options: UndoOptions) -> Result<Self> {
+    async fn start(
+        client: Client,
+        bucket: String,
+        options: UndoOptions,
+        overwritten: Arc<OnceLock<String>>,
+    ) -> Result<Self> {
         let UndoOptions { name: prefix, recursive, to, .. } = options;
         if recursive && matches!(to, UndoTo::Version(_)) {
             return Err(Error::new(
@@ -167,6 +195,8 @@ impl Planner {
             name: String::new(),
             latest: None,
             doubt_of_latest: Ok(()),
+            put_back: None,
+            overwritten,
             has_planned: false,
             recursive,
         })
@@ -231,7 +261,10 @@ impl Planner {
             self.name.clone_from(&name);
             self.latest =
                 Some(if replaced_ms.is_none() { info.clone() } else { ObjectInfo::default() });
+            let is_written = replaced_ms.is_none() && !marker && info.restored_from == 0;
+            self.put_back = is_written.then(HashSet::new);
         }
+        self.put_back.iter_mut().for_each(|ids| _ = ids.insert(info.restored_from));
         let is_wanted = match self.to {
             UndoTo::Version(number) => info.answers_to(number),
             UndoTo::Time(time_ms) => {
@@ -245,6 +278,11 @@ impl Planner {
         let outcome = if latest.id() == info.id() {
             UndoOutcome::Unchanged
         } else if latest.modified_ms > began_ms {
+            UndoOutcome::Changed
+        } else if matches!(self.to, UndoTo::Time(_))
+            && self.put_back.as_ref().is_some_and(|ids| ids.contains(&info.id()))
+        {
+            self.overwritten.get_or_init(|| name.clone());
             UndoOutcome::Changed
         } else {
             UndoOutcome::WouldRestore

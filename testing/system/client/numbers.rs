@@ -83,6 +83,7 @@ async fn o_137_an_undo_leaves_alone_a_name_whose_version_was_away_at_that_time()
         assert_eq!(undo(&farm.client, under("", meanwhile)).await, []);
         undo(&farm.client, under("", then)).await;
         farm.assert_holds("a", b"draft").await;
+        remove(&farm, farm.client.head(BUCKET, "a", None).await.unwrap().version).await;
     }
 }
 

@@ -167,12 +167,30 @@ fn what_is_unclear_or_cannot_work_is_refused_with_its_cause() {
 fn the_longest_name_is_put_back_and_removed_as_any_other() {
     let (shell, name) = (keeping(), "x".repeat(1024));
     put(&shell, &name, "good");
-    let then = moment();
     for flag in ["", "-r "] {
+        let then = moment();
         put(&shell, &name, "bad");
         shell.ok(&format!("undo {flag}kh://farm/{name} --since {then}"));
         assert_eq!(shell.ok(&format!("cat kh://farm/{name}")), "good");
     }
     shell.ok(&format!("rm -r kh://farm/{name}"));
     assert_eq!(shell.ok("ls kh://farm"), "");
+}
+
+#[test]
+fn o_137_a_repeated_undo_spares_what_was_written_over_its_work_and_says_so() {
+    let shell = keeping();
+    let put_both = |text| ["a", "b"].map(|name| put(&shell, name, text));
+    let texts = || ["a", "b"].map(|name| shell.ok(&format!("cat kh://farm/{name}")));
+    put_both("good");
+    let undo = format!("undo -r kh://farm --since {}", moment());
+    put_both("bad");
+    shell.ok(&undo);
+    let afterwards = moment();
+    put(&shell, "a", "newer");
+    shell.ok("rm kh://farm/b");
+    shell.fails(&undo, 4, "put back before");
+    assert_eq!(texts(), ["newer", "good"]);
+    shell.ok(&format!("undo -r kh://farm --since {afterwards}"));
+    assert_eq!(texts(), ["good", "good"]);
 }
