@@ -10,8 +10,9 @@ An independent check of clients' records found two ways.
 To have a follower fence the upload after 30 s would let a reader end a write. An error that says "unknown" would be true, but the follow would still fail beside a saved upload.
 To number a call's attempts would refuse the stale one outright, but helps no client that exists.
 
-**What stays.** A gateway cannot tell a client that cancels in order to move from one that gives up. If it takes over 2 s to resume, its followers are still told that the upload
-was aborted. To mend that, clients must say which they mean.
+**A writer that moved.** A gateway could not tell a client that cancels in order to move from one that gives up, so a move of over 2 s ended its follows. Clients now cancel with the new code `MOVING`, which
+counts as a lost connection. Older gateways take it for any cancel. If the writer then gives up, its followers wait as for one that has died.
+`TestO167FollowersWaitForAWriterThatIsSlowToChangeItsGateway` shows it.
 
 **Cost.** The followers of a writer that is killed wait for `abandon_after`.
 

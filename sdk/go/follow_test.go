@@ -4,6 +4,7 @@ package keelhaul_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"sync/atomic"
 	"testing"
@@ -104,4 +105,35 @@ func TestP4AFollowerTakesNoDamagedBlockAndNoOtherObject(t *testing.T) {
 	passOn(t, w, f, 10, 20, 30)
 	must(0, w.Close())
 	expectFailure(t, errorOf(io.ReadAll(f)), keelhaul.ErrCorrupt)
+}
+
+func TestO167FollowersWaitForAWriterThatIsSlowToChangeItsGateway(t *testing.T) {
+	var opens atomic.Int32
+	var hasLeft atomic.Bool
+	asleep, wake := context.WithCancel(t.Context())
+	defer wake()
+	reading := newStore(t)
+	writing := reading.with(func(c *keelhaul.Config) {
+		// It turns the first attempt down, so the writer leaves the second as soon as it can.
+		lacking := cluster.Relay(t, c.Gateways[0], func(fromClient bool, f *frame.Frame) bool {
+			if requestIn(f) != nil && opens.Add(1) == 1 {
+				f.Bytes = nil
+			} else if f.Type == frame.Close && !fromClient {
+				f.A, f.Bytes = uint64(keelhaul.ErrUnavailable), nil
+			}
+			return true
+		})
+		slow := cluster.Relay(t, c.Gateways[1], func(_ bool, f *frame.Frame) bool {
+			if <-asleep.Done(); requestIn(f) != nil && !hasLeft.Load() {
+				time.Sleep(3500 * time.Millisecond)
+				hasLeft.Store(true)
+			}
+			return true
+		})
+		c.Gateways, c.NoDiscovery, c.Connections, c.Timeout = []string{lacking, slow}, true, 2, 2*time.Minute
+	})
+	w, f := writing.goLive("a"), reading.follow("a", 0)
+	wake()
+	waitUntil(t, "the writer has moved", hasLeft.Load)
+	passOn(t, w, f, 10)
 }

@@ -338,6 +338,9 @@ impl Operation {
             self.retry.was_queued(at);
         }
         let is_transfer = !exchange.is_small && self.retry.waits_until.is_none();
+        if is_lost {
+            exchange.stream.cancel_to_repeat();
+        }
         self.end_attempt(exchange, &fault);
         if let (Effect::Write(key), Fault::Answered(error)) = (&mut self.effect, &fault)
             && let Some(generation) = error.generation.filter(|_| key.needs_binding())

@@ -11,8 +11,8 @@ use keelhaul_catalog::{BucketName, Interruption, Live, Waiter};
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::object::Put;
 use keelhaul_model::{BLOCK_SIZE, Error, Outcome};
-use keelhaul_mux::Block;
 use keelhaul_mux::task::{Task, spawn_on};
+use keelhaul_mux::{Block, Code};
 use keelhaul_node::token::Verb;
 use prost::Message;
 use tokio::runtime::Handle;
@@ -30,7 +30,7 @@ const LIVE_BYTES: usize = 2 * BLOCK_SIZE + (16 << 10);
 /// timeout. Longer outlasts longer outages, and hides the old object for longer behind a writer that has died.
 const RESUME_PATIENCE: Duration = Duration::from_secs(30);
 
-/// How long followers wait for a writer that has cancelled. It may only be moving to another gateway.
+/// How long followers wait for a writer that has cancelled. An older client does so to move to another gateway.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Checks a put that may be live, and charges for what it will then hold.
@@ -101,7 +101,8 @@ impl Listing {
 /// What followers are told of an attempt that has ended with `error` (O-167).
 pub(crate) fn interruption(call: Call<'_>, error: &Error) -> Interruption {
     let ending = call.stream.closed().now_or_never();
-    let was_cancelled = matches!(ending, Some(keelhaul_mux::Error::Closed { .. }));
+    let was_cancelled =
+        matches!(ending, Some(keelhaul_mux::Error::Closed { code, .. }) if code != Code::MOVING);
     let may_resume = !was_cancelled && error.outcome() != Outcome::Failed;
     let patience = if may_resume { RESUME_PATIENCE } else { CANCEL_PATIENCE };
     let date_ms = clock::date_ms(call.gateway);

@@ -37,6 +37,8 @@ impl Code {
     pub const CREDIT_KEPT: Self = Self(0x0302);
     /// The peer heard nothing for too long.
     pub const TIMED_OUT: Self = Self(0x0303);
+    /// The client cancelled the stream in order to repeat its request.
+    pub const MOVING: Self = Self(0x0304);
 
     /// What this code says about the request.
     pub fn outcome(self) -> Outcome {

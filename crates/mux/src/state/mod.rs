@@ -245,7 +245,7 @@ impl State {
             }
             if entry.repeatable.is_some_and(|it| it <= which) && entry.ending.is_none() {
                 entry.end(Error::Lost(Loss::Closed), true, &mut self.wakers.due);
-                self.wire.close(id, Code::CANCELLED, Bytes::new());
+                self.wire.close(id, Code::MOVING, Bytes::new());
                 self.wakers.wake_driver();
             }
         }

@@ -27,6 +27,11 @@ impl ClientStream {
         self.with(|state| state.end(trailer));
     }
 
+    /// Cancels the stream, and tells the server that its request will be made again (T-17).
+    pub fn cancel_to_repeat(&self) {
+        self.with(|state| state.close(Code::MOVING, Bytes::new()));
+    }
+
     /// Whether the end mark has left. Until the stream has ended, false can still become true:
     /// to be sure, [`cancel`](Stream::cancel) first.
     pub fn end_sent(&self) -> bool {

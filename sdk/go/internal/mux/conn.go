@@ -25,6 +25,7 @@ const (
 	codeCancelled  = 0x0301
 	codeCreditKept = 0x0302
 	codeTimedOut   = 0x0303
+	codeMoving     = 0x0304
 )
 
 // Silence is counted in ticks rather than by the clock, so that a client which was itself paused
@@ -237,7 +238,7 @@ func (c *Conn) GiveUp(downloads bool) {
 			continue
 		}
 		if (s.small && !s.settledForLess) || (downloads && (s.small || s.window > 0)) {
-			s.cancel(&Lost{errGivenUp}, codeCancelled)
+			s.cancel(&Lost{errGivenUp}, codeMoving)
 		}
 	}
 }

@@ -170,7 +170,7 @@ func (s *Stream) Withdraw() bool {
 func (s *Stream) GiveUp() {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	s.cancel(&Lost{errGivenUp}, codeCancelled)
+	s.cancel(&Lost{errGivenUp}, codeMoving)
 }
 
 // Send returns when the blocks have been copied for the socket. More is how many are ready to
