@@ -52,8 +52,10 @@ fn p2_c_a_pipe_whose_writer_is_killed_is_not_saved() {
 #[test]
 fn p2_c_a_closed_input_is_not_an_empty_one() {
     let shell = Shell::new();
-    let copy = shell.command("cp - kh://farm/a");
-    for (input, is_saved) in [("<&-", false), ("</dev/null", true)] {
+    for (source, input, is_saved) in
+        [("-", "<&-", false), ("/dev/stdin", "<&-", false), ("-", "</dev/null", true)]
+    {
+        let copy = shell.command(&format!("cp {source} kh://farm/a"));
         let mut script = Command::new("sh");
         script.args(["-c", &format!(r#""$0" "$@" {input}"#)]).arg(copy.get_program());
         script.args(copy.get_args()).env("KEELHAUL_CONFIG", shell.cluster.client_config());

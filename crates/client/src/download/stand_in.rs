@@ -57,8 +57,7 @@ impl Version {
         sleep(KEEP_AFTER).await;
         let turns = &self.client.pool().keeping;
         while let Ok(turn) = turns.acquire().await {
-            let is_wanted = || turns.available_permits() == 0;
-            if self.hold(is_wanted).await.is_err_and(|error| error.is_lasting()) {
+            if self.hold(true).await.is_err_and(|error| error.is_lasting()) {
                 return;
             }
             drop(turn);
@@ -67,13 +66,13 @@ impl Version {
     }
 
     async fn keep(self) {
-        while !self.hold(|| false).await.is_err_and(|error| error.is_lasting()) {
+        while !self.hold(false).await.is_err_and(|error| error.is_lasting()) {
             sleep(at_least(ANSWER_TIME)).await;
         }
     }
 
     /// It gives its slot to any that waits, but not before the gateway has renewed the version.
-    async fn hold(&self, is_wanted: impl Fn() -> bool) -> Result<()> {
+    async fn hold(&self, is_one_turn: bool) -> Result<()> {
         let request = |_| {
             request::Operation::Get(Get {
                 bucket: self.bucket.to_string(),
@@ -91,7 +90,7 @@ impl Version {
         loop {
             match timeout(at_least(2 * ANSWER_TIME), exchange.stream.closed()).await {
                 Ok(ending) => return Err(Fault::from(ending).into_error()),
-                Err(_) if is_wanted() || self.client.pool().has_waiters() => return Ok(()),
+                Err(_) if is_one_turn || self.client.pool().has_waiters() => return Ok(()),
                 Err(_) => {}
             }
         }

@@ -47,8 +47,9 @@ use crate::{Config, Error, Observer, Result};
 /// to the first would have one connection's rate, which on a lossy link is far less than the link's.
 const EARLY_STREAMS: usize = 2;
 
-/// In turns of a second or two, so many keep about 4,000 versions through the default `grace`.
-const KEEPING_STREAMS: usize = 64;
+/// In turns of a second or two, so many keep about 200 versions through the default `grace`. More would
+/// take slots that the tenant's other clients may need.
+const KEEPING_STREAMS: usize = 4;
 
 pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,

@@ -214,11 +214,25 @@ static LOOK_AT_STDIN: extern "C" fn() = {
     look
 };
 
+fn expect_stdin() -> io::Result<()> {
+    if IS_STDIN_CLOSED.load(Relaxed) {
+        Err(io::Error::other("standard input is closed"))
+    } else {
+        Ok(())
+    }
+}
+
+/// Opens a source, which may be another name for standard input.
+pub(super) fn open(path: &Path) -> io::Result<File> {
+    if ["/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"].map(Path::new).contains(&path) {
+        expect_stdin()?;
+    }
+    File::open(path)
+}
+
 /// Standard input, without the standard library's buffer.
 pub(super) fn stdin() -> io::Result<File> {
-    if IS_STDIN_CLOSED.load(Relaxed) {
-        return Err(io::Error::other("standard input is closed"));
-    }
+    expect_stdin()?;
     Ok(io::stdin().as_fd().try_clone_to_owned()?.into())
 }
 

@@ -215,7 +215,7 @@ impl Copier {
             return self.send(Interruptible(Program::start(line)?), url, stored).await;
         }
         let file = match source.clone() {
-            Local(path) => spawn_blocking(|| File::open(path)).await??,
+            Local(path) => spawn_blocking(move || local::open(&path)).await??,
             _ => local::stdin()?,
         };
         if is_stream(&file)? {
