@@ -13,22 +13,26 @@
 | What was read | Now |
 |---|---|
 | Whether the closer is the opener's function, one of its callers, or a module's code | Gone, so a class may open in one method and close in another. |
-| Four named closers of pandas and pyarrow, and pandas' opener | Gone. A plain Arrow stream asks `closed` just before its `close()`, and no destructor does. |
+| Four named closers of pandas and pyarrow, and pandas' opener | Gone for pandas. A stream of Arrow's must be closed by pyarrow's own code. |
 | Whether fsspec made the text wrapper | Gone. Every `TextIOWrapper` asks `readable` first, so the job's own saves again. |
 
-Four looks remain beyond those of `195dfb0a`, whose search for hidden exceptions is gone. In each, a sound and a failed job make the very same calls on the file. So without the look, both would be saved or both refused.
+Five looks remain beyond those of `195dfb0a`, whose search for hidden exceptions is gone. In each, a sound and a failed job make the very same calls on the file. So without the look, both would be saved or both refused.
 
 | The look | The sound job | The failed one |
 |---|---|---|
 | A file-like object's `close` is under way | `file.write(...)`, `file.close()` | A stage beneath a `TextIOWrapper` that has hidden its exception |
 | pandas or pyarrow asks `writable` | `frame.to_parquet(file)`, `file.close()` | A dropped `pa.output_stream(file, compression=...)` |
 | `OpenFile` enters or closes the file | A wrapper inside `with fsspec.open(...)` | A wrapper with no block around it |
+| pyarrow's own code closes its stream | `write_table(..., filesystem=fs)` | A dropped `open_output_stream` |
 | `copy_files` opens it | That call, which drops any refusal | A dropped stream that Arrow's thread closes |
 
 **What was set aside.** To refuse every `close()` but the libraries' would need no inference. But a job's own `close()` is fsspec's contract, and pandas' could still be told only by its caller.
 
-**Cost.** An `open_output_stream` that compresses or buffers cannot save at all, nor can an empty one.
+**What failed.** A plain Arrow stream asks `closed` just before its `close()`, and Arrow's destructors do not, so we took that for the job's sign. An independent test showed that a dropped `TextIOWrapper`
+on such a stream makes the same two calls, and saved half a job.
 
-**Test.** `test_p2_c_an_arrow_stream_that_a_failed_job_has_dropped_is_not_saved`, `test_p2_c_a_plain_arrow_stream_is_saved_only_by_its_jobs_close` and `test_a_close_that_can_hide_no_failure_saves`.
+**Cost.** A job's own `open_output_stream` cannot save at all. It needs `with fs.open(...)`.
+
+**Test.** `test_p2_c_an_arrow_stream_that_a_failed_job_has_dropped_is_not_saved`, `test_p2_c_a_dropped_wrapper_of_an_arrow_stream_saves_nothing` and `test_a_close_that_can_hide_no_failure_saves`.
 
 **Topic:** In the clients and commands.

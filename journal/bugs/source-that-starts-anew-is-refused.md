@@ -6,12 +6,12 @@
 
 **Cause.** A spent source was known only by its address.
 
-**Fix.** Its kind must allow a new start: it has `Reset`, or is not its own iterator. That alone is no proof, since aiohttp's stream is such an iterable and goes on where it was.
-So its bytes must show it too. The repeat begins with the same 4 KiB, and has other bytes where the first reading stopped. A source that had reached its end has no rest to be taken for the whole.
+**Fix.** A repeat is taken where it cannot be only the rest: the source had been read to its end, had given nothing, or is a `bufio.Reader` with another source beneath it.
 
-**What was set aside.** Comparing only the first bytes would save the tail of a body of zeros.
+**What failed.** We first let the bytes decide: the same first 4 KiB, and others where the first reading had stopped. An independent test of that saved the tail of a body that began with silence.
+No test of the bytes can be sound, since any body is the rest of some longer one. Nor can the kind: aiohttp's stream makes a new iterator each time, and goes on where it was.
 
-**Cost.** A body that repeats itself is still refused after a failure part-way. One that was not reset passes if its first bytes come again exactly where it stopped, and not at twice that distance.
+**Cost.** Any other source that failed part-way is still refused, even if it would start anew.
 
 **Test.** `TestAReaderThatCanBeResetIsRepeatedOnlyIfItStartsAnew` and `test_an_async_iterable_is_repeated_only_if_it_starts_anew`.
 

@@ -16,7 +16,7 @@ func (u *upload) from(body io.Reader) (info ObjectInfo, err error) {
 	}
 	to := destination{u.bucket, u.name, u.put.Part.GetNumber()}
 	earlier := spent.find(body, to)
-	if earlier != nil && !canBeReset(body) {
+	if earlier != nil && !earlier.allowsRepeat(body) {
 		return ObjectInfo{}, u.fail(ErrSourceSpent)
 	}
 	file := newSeekable(body, u.client.memory)
@@ -24,18 +24,19 @@ func (u *upload) from(body io.Reader) (info ObjectInfo, err error) {
 		defer file.release()
 	}
 	if file == nil || earlier != nil {
-		seen := witness{earlier: earlier}
-		info, err = u.through(func(w *Writer) error {
-			seen.to = w
-			if _, err := io.Copy(&seen, body); err != nil {
-				return err
+		var taken int64
+		left := reading{beneath: beneath(body)}
+		info, err = u.through(func(w *Writer) (err error) {
+			taken, err = io.Copy(w, body)
+			if left.hasEnded = err == nil; left.hasEnded && taken == 0 && earlier != nil {
+				return ErrSourceSpent
 			}
-			return seen.end()
+			return err
 		})
 		if err == nil && earlier != nil {
 			spent.set(body, to, nil)
-		} else if err != nil && seen.taken > 0 {
-			spent.set(body, to, seen.left())
+		} else if err != nil && taken > 0 {
+			spent.set(body, to, &left)
 		}
 		return info, err
 	}
@@ -45,7 +46,7 @@ func (u *upload) from(body io.Reader) (info ObjectInfo, err error) {
 		info, err = u.through(func(w *Writer) error { return file.copyOnce(u.ctx, w) })
 	}
 	if err != nil && file.seekOrigin() != nil {
-		spent.set(body, to, &unknownPlace)
+		spent.set(body, to, &reading{})
 	}
 	return info, err
 }

@@ -1,6 +1,7 @@
 package keelhaul
 
 import (
+	"bufio"
 	"io"
 	"maps"
 	"reflect"
@@ -50,8 +51,24 @@ func (s *spentSources) set(body io.Reader, to destination, left *reading) {
 	}
 }
 
-// canBeReset reports whether body is of a kind that may start anew, as pooled readers do.
-func canBeReset(body io.Reader) bool { return reflect.ValueOf(body).MethodByName("Reset").IsValid() }
+// A reading is what a failed upload has left of its source.
+type reading struct {
+	hasEnded bool
+	beneath  weak.Pointer[byte]
+}
+
+// allowsRepeat reports whether body cannot give only the rest of what it gave then.
+func (r *reading) allowsRepeat(body io.Reader) bool {
+	return r.beneath != beneath(body) || (r.hasEnded && reflect.ValueOf(body).MethodByName("Reset").IsValid())
+}
+
+// beneath names what a bufio.Reader reads from, which only its Reset changes. It has no method that tells.
+func beneath(body io.Reader) (source weak.Pointer[byte]) {
+	if buffered, ok := body.(*bufio.Reader); ok {
+		source = weak.Make(addressOf(reflect.ValueOf(buffered).Elem().FieldByName("rd")))
+	}
+	return source
+}
 
 // addressOf says where a reader keeps its position. One that is no pointer, such as io.NopCloser's,
 // leaves that to the reader inside it.

@@ -62,7 +62,7 @@ func TestABufferIsDrainedOnlyByAPutThatSucceeds(t *testing.T) {
 
 func TestAReaderThatCanBeResetIsRepeatedOnlyIfItStartsAnew(t *testing.T) {
 	s := newStore(t)
-	for name, whole := range map[string][]byte{"varied": random(mib), "periodic": bytes.Repeat(random(block), 64)} {
+	for name, whole := range map[string][]byte{"varied": random(mib), "silence": append(make([]byte, 3*mib/4), random(mib/4)...), "periodic": bytes.Repeat(random(block), 64)} {
 		for _, stop := range []int{2, block, mib / 2, mib - block} {
 			for _, isReset := range []bool{false, true} {
 				body := bufio.NewReader(io.MultiReader(bytes.NewReader(whole[:stop]), &tripwire{bytes.NewReader(whole[stop:]), 0, func() error { return io.ErrNoProgress }}))
@@ -73,7 +73,7 @@ func TestAReaderThatCanBeResetIsRepeatedOnlyIfItStartsAnew(t *testing.T) {
 						expectFailure(t, errorOf(s.Put(t.Context(), s.bucket, name, body, nil)), keelhaul.ErrSourceSpent)
 					}
 					s.expect(name, []byte("old"))
-				} else if name == "varied" {
+				} else {
 					body.Reset(bytes.NewReader(whole))
 					expectFailure(t, errorOf(s.Put(t.Context(), s.bucket, name, body, &keelhaul.PutOptions{If: keelhaul.IfAbsent()})), keelhaul.ErrConditionFailed)
 					body.Reset(bytes.NewReader(whole))

@@ -329,6 +329,8 @@ def test_a_urls_last_slash_is_not_lost_on_the_way_to_a_write(old, layer):
     for given in [path, f"{path}/"]:
         with pytest.raises(IsADirectoryError):
             fs.pipe(given, b"")
+        with pytest.raises(NotADirectoryError):
+            fs.rm(given, recursive=True)
 
 
 def test_a_pattern_with_a_last_slash_matches_only_folders(bucket):

@@ -462,7 +462,13 @@ def test_a_close_that_can_hide_no_failure_saves(client, bucket):
         def close(self):
             self.file.close()
 
+    class Report(io.StringIO):
+        def close(self):
+            open_file(bucket, "report").close()
+            super().close()
+
     Export().close()
+    Report().close()
     with io.TextIOWrapper(open_file(bucket, "text")) as text:
         text.write("whole")
-    assert [it.info.size for it in client.list(bucket)] == [0, 5]
+    assert [it.info.size for it in client.list(bucket)] == [0, 0, 5]

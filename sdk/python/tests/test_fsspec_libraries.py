@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import io
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from threading import Barrier
@@ -174,15 +175,12 @@ def test_p2_c_an_arrow_stream_that_a_failed_job_has_dropped_is_not_saved(fs, old
 
 
 @pytest.mark.filterwarnings("ignore")
-def test_p2_c_a_plain_arrow_stream_is_saved_only_by_its_jobs_close(fs, bucket):
-    path, arrows = f"{bucket}/a", pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs))
-    with arrows.open_output_stream(path) as stream:
-        pyarrow.csv.write_csv(TABLE, stream)
-    arrows.open_output_stream(path).write(b"half")
-    with pytest.raises(ZeroDivisionError), arrows.open_output_stream(path) as stream:
-        stream.write(b"half")
-        raise ZeroDivisionError
-    assert pyarrow.csv.read_csv(fs.open(path)) == TABLE
+@pytest.mark.parametrize("wrap", [io.BufferedWriter, io.TextIOWrapper])
+def test_p2_c_a_dropped_wrapper_of_an_arrow_stream_saves_nothing(fs, old, wrap):
+    stream = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs)).open_output_stream("/".join(old))
+    stream.write(b"half")
+    wrap(stream)
+    assert stream.closed
 
 
 @pytest.mark.parametrize(
@@ -255,6 +253,9 @@ def test_duckdb_neither_overtakes_a_transactions_write_nor_is_overtaken(fs, data
         with pytest.raises(RuntimeError, match="transaction ends"):
             fs.cp(f"{bucket}/old.csv", f"{bucket}/new.csv")
         fs.pipe(f"{bucket}/old.csv", b"earlier")
+        with pytest.raises(RuntimeError, match="transaction ends"):
+            fs.mv(f"{bucket}/new.csv", f"{bucket}/old.csv")
+        fs.mv(f"{bucket}/new.csv", f"{bucket}/new.csv")
         for _ in range(10):
             with pytest.raises(Exception, match="transaction ends"):
                 database.execute(f"copy (from t) to 'kh://{bucket}/old.csv'")

@@ -178,7 +178,7 @@ def test_an_async_iterable_is_repeated_only_if_it_starts_anew(
             with contextlib.nullcontext() if is_whole else pytest.raises(ValueError):
                 await own.put(bucket, "a", source)
 
-    left, failures, is_whole = [0, 1, 2, 3], {stop}, starts_anew or stop == 0
+    left, failures, is_whole = [0, 1, 2, 3], {stop}, (starts_anew and stop == 4) or stop == 0
     client.put(bucket, "a", b"old")
     asyncio.run(job())
     assert client.get(bucket, "a") == (

@@ -158,7 +158,7 @@ async def save_all(writer: AsyncWriter, source: AsyncIterable[Buffer], to: Desti
     async with writer:
         with once(source, to) as reading:
             async for piece in source:
-                reading.add(data := _core.frozen(piece))
+                reading.taken += len(data := _core.frozen(piece))
                 await writer.write(data)
             reading.end()
             return await writer.commit()

@@ -31,10 +31,10 @@ class File(Writer):
     def __init__(self, upload: _native.Upload, at: tuple[str, str]):
         super().__init__(upload)
         self.at, self._opener, self._is_wrapped, self._is_text = at, Job(), False, False
-        self._awaits_block, self._is_under_codec, self._last_question = False, False, ""
+        self._awaits_block, self._is_under_codec, self._was_asked_readable = False, False, False
 
     def readable(self) -> bool:
-        self._last_question = "readable"
+        self._was_asked_readable = True
         return False
 
     def writable(self) -> bool:
@@ -42,20 +42,11 @@ class File(Writer):
         # the job's own. A `TextIOWrapper` asks `readable` first. It is straight on this file, and so
         # can hide nothing. The writers of pandas and pyarrow never close a file that they were given.
         asker = sys._getframe().f_back
-        self._is_text |= self._last_question == "readable"
+        self._is_text |= self._was_asked_readable
         self._is_wrapped |= asker is None or not is_in(asker, "pandas", "pyarrow")
         return True
 
-    @property
-    @_native.AbortsOnError
-    def closed(self) -> bool:
-        self._last_question = "closed"
-        return super().closed
-
     def close(self) -> None:
-        if self._opener.is_arrow:
-            # A plain stream's `close()` asks this first. The destructor of a stream on top does not.
-            self._is_wrapped = self._last_question != "closed" or not self._size
         if self._awaits_block and not self._has_ended:
             self._heed_vetoes()
             self._on_close()
@@ -64,10 +55,6 @@ class File(Writer):
 
     def discard(self) -> None:
         self.abort()
-
-    def _send(self, data: bytes) -> None:
-        self._last_question = ""
-        super()._send(data)
 
     def _on_close(self) -> None:
         if self._is_under_codec:

@@ -23,7 +23,7 @@ class Job:
         self._thread, frames = threading.get_ident(), _outer_callers()
         self._places = _places(frames)
         nearest = [it.f_code.co_name for it in frames[:2]]
-        self.is_arrow = nearest[:1] == ["open_output_stream"]
+        self._is_stream = nearest[:1] == ["open_output_stream"]
         self._is_arrows = _is_arrows(frames) or nearest == ["open_output_stream", "copy_files"]
         names = _names_in_fsspec()
         self._is_entered = "OpenFile.__enter__" in names and "OpenFile.open" not in names
@@ -38,6 +38,11 @@ class Job:
         frames = _outer_callers()
         if "OpenFile.close" in _names_in_fsspec() or (self._is_arrows and not frames):
             return True
+        if self._is_stream:
+            return any(is_in(it, "pyarrow") for it in frames[:1])
+        # A `close` that has opened the file is a job of its own.
+        earlier = {it[:2] for it in self._places}
+        frames = [it for it in frames if (id(it), id(it.f_code)) not in earlier]
         # No wrapper of `io` takes an object that lacks `writable`.
         closing = (it.f_locals.get("self") for it in frames if it.f_code.co_name == "close")
         return not is_wrapped and not any(hasattr(it, "writable") for it in closing)

@@ -21,16 +21,16 @@ class _FolderPath(str):
     __slots__ = ()
 
 
-def _names_a_folder(path: Any) -> bool:
+def names_a_folder(path: Any) -> bool:
     return isinstance(path, _FolderPath) or stringify_path(path).endswith("/")
 
 
 def marked_as(given: Any, stripped: Any) -> Any:
-    return _FolderPath(stripped) if is_one(given) and _names_a_folder(given) else stripped
+    return _FolderPath(stripped) if is_one(given) and names_a_folder(given) else stripped
 
 
 def expect_no_folder(path: Any) -> None:
-    if _names_a_folder(path):
+    if names_a_folder(path):
         raise IsADirectoryError(errno.EISDIR, os.strerror(errno.EISDIR), path)
 
 

@@ -5,7 +5,6 @@ import io
 import mmap
 import os
 import stat
-import sys
 import weakref
 import zlib
 from collections.abc import AsyncIterable, AsyncIterator, Iterator
@@ -17,11 +16,11 @@ from ._core import PIECE_BYTES, Buffer
 Destination: TypeAlias = tuple[str, str, int]
 """A bucket, a name, and a part's number or 0. One stream may give several objects in turn."""
 
-_MARK_BYTES = 4 << 10
 _SPENT = "an upload that failed has read from this source, which cannot seek: make a new one"
 
-_spent: dict[tuple[int, Destination], tuple[object, "Reading | None"]] = {}
-"""By id, the sources that a failed upload has read from, and could not put back."""
+_spent: dict[tuple[int, Destination], tuple[object, int | None]] = {}
+"""By id, the sources that a failed upload has read from, and could not put back. Each has its
+size, if it was read to its end."""
 
 
 def is_file(data: object) -> bool:
@@ -44,60 +43,31 @@ def repeatable(file: IO[bytes], to: Destination) -> Iterator[Iterator[bytes]]:
 
 
 class Reading:
-    """How far an upload has read an asynchronous iterable, which may or may not start anew.
+    """How far an upload has read an asynchronous iterable, which may or may not start anew."""
 
-    A repeat must give the same first bytes. If the earlier reading stopped part-way, it must give
-    others there. Or else it could be the rest of a body that repeats itself, as silence does.
-    """
-
-    def __init__(self, earlier: "Reading | None"):
-        self._earlier, self._mark, self._resumed = earlier, b"", b""
-        self._taken, self._has_ended = 0, False
-
-    def add(self, piece: bytes) -> None:
-        offset, self._taken = self._taken, self._taken + len(piece)
-        self._mark += piece[: _MARK_BYTES - len(self._mark)]
-        if earlier := self._earlier:
-            start = max(earlier._taken - offset, 0)
-            self._resumed += piece[start : start + _MARK_BYTES - len(self._resumed)]
-            if not _agree(self._mark, earlier._mark):
-                # It could be anywhere by now.
-                earlier._taken = sys.maxsize
-                raise ValueError(_SPENT)
+    def __init__(self, size: int | None):
+        self.size, self.taken = size, 0
 
     def end(self) -> None:
-        if self._earlier and not self._is_whole(self._earlier):
+        if self.size not in (None, self.taken):
             raise ValueError(_SPENT)
-        self._earlier, self._has_ended = None, True
-
-    def _is_whole(self, earlier: "Reading") -> bool:
-        if earlier._has_ended:
-            return self._taken == earlier._taken
-        return not _agree(self._mark, self._resumed) if earlier._taken else self._taken > 0
-
-    def left(self) -> "Reading":
-        """What a repeat has to go by: the first reading that took anything."""
-        if self._earlier and self._earlier._taken:
-            return self._earlier
-        self._earlier = None
-        return self
+        self.size = self.taken
 
 
 @contextmanager
 def once(pieces: AsyncIterable[Buffer], to: Destination) -> Iterator[Reading]:
-    """If the block fails, a repeat with the same `pieces` is refused, unless they start anew."""
-    if isinstance(pieces, AsyncIterator):
+    """If the block fails, a repeat with the same `pieces` must show by its size that it is whole."""
+    size = None if isinstance(pieces, AsyncIterator) else _spent.get((id(pieces), to), (0, None))[1]
+    if size is None:
         _expect_unspent(pieces, to)
-    reading = Reading(_spent.pop((id(pieces), to), (None, None))[1])
+    reading = Reading(size)
     try:
         yield reading
     except BaseException:
-        _spend(pieces, to, reading.left())
+        if reading.taken or isinstance(pieces, AsyncIterator):
+            _spend(pieces, to, reading.size)
         raise
-
-
-def _agree(one: bytes, other: bytes) -> bool:
-    return one.startswith(other) or other.startswith(one)
+    _spent.pop((id(pieces), to), None)
 
 
 def _can_seek(file: IO[bytes]) -> bool:
@@ -116,12 +86,12 @@ def _goes_back(file: IO[bytes], origin: int) -> bool:
         return False
 
 
-def _spend(source: object, to: Destination, reading: Reading | None = None) -> None:
+def _spend(source: object, to: Destination, size: int | None = None) -> None:
     key = id(source), to
     try:
-        _spent[key] = weakref.ref(source, lambda _: _spent.pop(key, None)), reading
+        _spent[key] = weakref.ref(source, lambda _: _spent.pop(key, None)), size
     except TypeError:
-        _spent[key] = source, reading
+        _spent[key] = source, size
 
 
 def _expect_unspent(source: object, to: Destination) -> None:

@@ -36,6 +36,7 @@ from ._fsspec_paths import (
     expect_own_places,
     is_one,
     marked_as,
+    names_a_folder,
     taken_for_a_pattern,
 )
 from ._fsspec_reading import PinnedFile
@@ -141,7 +142,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     async def _expect_no_object_for_folder(self, path: Any) -> None:
         """The base class drops a last slash, and would then act on the object of that name."""
         bucket, name = self._split(path)
-        if stringify_path(path).endswith("/") and name and await self._object(bucket, name):
+        if names_a_folder(path) and name and await self._object(bucket, name):
             raise NotADirectoryError(errno.ENOTDIR, "an object has this name with no slash", path)
 
     async def _info(self, path, version=None, **options):
@@ -225,7 +226,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
             ):
                 raise taken_for_a_pattern(name)
             for match, info in matches.items():
-                if stringify_path(given).endswith("/"):
+                if names_a_folder(given):
                     if info["type"] == "file":
                         continue
                     await self._expect_no_object_for_folder(f"{match}/")
@@ -444,7 +445,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
 
     async def _cp_file(self, path1, path2, only_plan=None, mode="overwrite", **options):
         await self._expect_no_object_for_folder(path1)
-        if stringify_path(path2).endswith("/") and await self._isfile(path1):
+        if names_a_folder(path2) and await self._isfile(path1):
             expect_no_folder(path2)
         for path in (path1, path2):
             transactions.expect_not_deferred(self, self._split(path))
@@ -513,12 +514,16 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     def _blocking_mv(self, path1: Any, path2: Any, *arguments: object, **options: object) -> None:
         # DuckDB replaces an object by moving a file to it, once that is whole.
         if isinstance(path1, str) and transactions.in_doubt(self, self._split(path1)):
-            try:
-                self._settle(path2, DeferredFile.discard)
-                transactions.expect_not_deferred(self, self._split(path2))
-                self._settle(path1, DeferredFile.commit)
-            finally:
-                self._settle(path1, DeferredFile.discard)
+            source, dest = self._split(path1), self._split(path2)
+            if source != dest:
+                is_duckdbs = source[1].rpartition("/")[2] == "tmp_" + dest[1].rpartition("/")[2]
+                try:
+                    self._settle(is_duckdbs and path2, DeferredFile.discard)
+                    transactions.expect_not_deferred(self, dest)
+                except RuntimeError:
+                    self._settle(is_duckdbs and path1, DeferredFile.discard)
+                    raise
+            self._settle(path1, DeferredFile.commit)
         self._wait("mv", path1, path2, *arguments, **options)
 
     async def _mv_file(self, path1, path2):
