@@ -331,6 +331,10 @@ def test_a_urls_last_slash_is_not_lost_on_the_way_to_a_write(old, layer):
             fs.pipe(given, b"")
         with pytest.raises(NotADirectoryError):
             fs.rm(given, recursive=True)
+    fs.pipe(f"{old[0]}/a", b"")
+    for copy, source in [(fs.cp, f"{old[0]}/a"), (fsspec.filesystem("kh").put, __file__)]:
+        with pytest.raises(NotADirectoryError):
+            copy(source, path)
 
 
 def test_a_pattern_with_a_last_slash_matches_only_folders(bucket):

@@ -145,6 +145,11 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         if names_a_folder(path) and name and await self._object(bucket, name):
             raise NotADirectoryError(errno.ENOTDIR, "an object has this name with no slash", path)
 
+    async def _expect_no_object_for_dest(self, dest: Any) -> None:
+        """With its slash, a folder takes its copies inside. Once that is stripped, it may not."""
+        if is_one(dest) and not stringify_path(dest).endswith("/"):
+            await self._expect_no_object_for_folder(dest)
+
     async def _info(self, path, version=None, **options):
         refuse_ours(options)
         bucket, name = self._split(path)
@@ -359,6 +364,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         for source in map(LocalFileSystem._strip_protocol, sources if is_one(rpath) else []):
             if has_magic(source) and os.path.exists(source):
                 raise taken_for_a_pattern(source)
+        await self._expect_no_object_for_dest(rpath)
         await expect_own_places(lpath, rpath, expand, is_file)
         for source in sources if recursive or is_one(rpath) else []:
             LocalSearch(source).expect_all_listed(recursive, maxdepth)
@@ -402,6 +408,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     async def _plan(self, path1: Any, path2: Any, recursive: bool, maxdepth: Any) -> list[Any]:
         """Where the base class would copy each object and folder. No copy may replace a source."""
         expand = partial(self._expand_path, recursive=recursive, maxdepth=maxdepth)
+        await self._expect_no_object_for_dest(path2)
         await expect_own_places(path1, path2, expand, self._isfile)
         plan: list[Any] = []
         await super()._copy(path1, path2, recursive, None, maxdepth, only_plan=plan)
