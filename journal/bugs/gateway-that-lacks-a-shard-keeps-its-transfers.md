@@ -9,7 +9,8 @@
 **Fix.** When such a call is slow, the gateway asks another which shards it reaches. If the trouble is its own, the request ends as `Unavailable`, and the client moves.
 Ending it at any failure was tried before, and lost pipes in a pause of the whole catalog. Live uploads had that cost, and no longer do.
 
-**Cost.** A new request between gateways. A long download whose client has only that gateway now fails, even if its version would have stayed.
+**Cost.** A new request between gateways, and a flag in the hello. Without that flag, an independent test had sound downloads cut at a gateway's own front, which cannot move.
+Such a download still loses a replaced version.
 
 **Test.** `o_79_a_download_leaves_a_gateway_that_cannot_keep_its_version`, `o_79_a_pipe_leaves_a_gateway_that_cannot_record_its_checkpoint` and
 `o_141_a_gateway_that_alone_lacks_the_root_adds_nothing_under_a_quota`.

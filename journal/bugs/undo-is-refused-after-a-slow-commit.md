@@ -9,6 +9,6 @@
 **Fix.** It is refused only if such a date decides which version a name gets. That refusal stays, since a slow commit looks just like a wrong clock.
 Trusting the shard's date would put the wrong version back whenever its leader's clock is the wrong one.
 
-**Test.** `o_137_a_slow_commit_stops_an_undo_only_if_its_date_decides_what_is_put_back`, and Go's `TestADoubtfulDateStopsAnUndoOnlyWhereItDecides`.
+**Test.** `o_137_a_doubtful_date_stops_an_undo_only_where_it_decides`, and Go's `TestADoubtfulDateStopsAnUndoOnlyWhereItDecides`.
 
 **Topic:** In gateways and the S3 front.

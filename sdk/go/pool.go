@@ -347,6 +347,7 @@ func (p *pool) grow(avoid *gateway) {
 		p.searchAt = now.Add(p.searchPause + rand.N(p.searchPause))
 	}
 	hello := &pb.Hello{Token: p.config.latestToken(), Label: p.config.Label, ReservedSlots: true}
+	hello.Stays = p.config.NoDiscovery && len(p.config.Gateways) == 1
 	if p.unassigned {
 		hello.Homes = uint32(p.config.Connections)
 	}

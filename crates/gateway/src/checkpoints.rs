@@ -192,7 +192,12 @@ impl<'a> Checkpoints<'a> {
                 let live = self.listing.as_deref_mut().map(Listing::for_checkpoint);
                 let recording =
                     record(self.write, latest.clone(), live, !self.looked_up, self.is_copy);
-                let recording = self.call.0.gateway.left_out.unless_found(Box::pin(recording));
+                let recording = self
+                    .call
+                    .0
+                    .gateway
+                    .left_out
+                    .unless_found(self.call.session.stays, Box::pin(recording));
                 let naming = naming.take();
                 idle.insert(Box::pin(recording.inspect(|_| drop(charge)).map(|it| (it, naming))))
             }

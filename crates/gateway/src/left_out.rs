@@ -43,9 +43,11 @@ impl LeftOut {
         })
     }
 
-    /// Waits for a call to the catalog, unless it is slow and that is found of some shard.
+    /// Waits for a call to the catalog, unless it is slow and that is found of some shard. For a client
+    /// that `stays`, it waits in any case.
     pub(crate) async fn unless_found<F: Future + Unpin>(
         &self,
+        stays: bool,
         mut call: F,
     ) -> Result<F::Output, Error> {
         let mut patience = PEER_TIMEOUT;
@@ -53,7 +55,7 @@ impl LeftOut {
             if let Ok(output) = timeout(patience, &mut call).await {
                 return Ok(output);
             }
-            self.check(|_| true)?;
+            self.check(|_| !stays)?;
             patience = CHECK_EVERY;
         }
     }

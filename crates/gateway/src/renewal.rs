@@ -46,7 +46,9 @@ impl<'a> Reading<'a> {
         loop {
             sleep(pause).await;
             let renewal = Box::pin(self.renew_in_the_end(call, &mut held));
-            if let Err(error) = Box::pin(call.gateway.left_out.unless_found(renewal)).await {
+            if let Err(error) =
+                Box::pin(call.gateway.left_out.unless_found(call.session.stays, renewal)).await
+            {
                 return error;
             }
             pause = period(call);

@@ -25,6 +25,8 @@ pub(crate) struct Session {
     /// How many gateways the client asked to be assigned.
     pub(crate) wanted_gateways: u32,
     pub(crate) wants_reserved_slots: bool,
+    /// The client can use no other gateway.
+    pub(crate) stays: bool,
     /// The time that goes into its welcome.
     pub(crate) began: Reading,
 }
@@ -37,13 +39,22 @@ impl Session {
         access: &Access,
         began: Reading,
     ) -> Result<Self, Error> {
-        let Hello { token, label, homes: wanted_gateways, reserved_slots, for_operator } =
+        let Hello { token, label, homes: wanted_gateways, reserved_slots, for_operator, stays } =
             Hello::decode(hello).map_err(validate::undecodable)?;
         let pass = access.check(&token, for_operator)?;
         validate::at_most("the label", label.len(), MAX_LABEL_BYTES)?;
         let tenant = Tenant::named(&pass.claims.tenant);
         let wants_reserved_slots = reserved_slots;
-        Ok(Self { tenant, pass, address, label, wanted_gateways, wants_reserved_slots, began })
+        Ok(Self {
+            tenant,
+            pass,
+            address,
+            label,
+            wanted_gateways,
+            wants_reserved_slots,
+            stays,
+            began,
+        })
     }
 
     /// How operators are shown it.

@@ -61,20 +61,40 @@ fn o_79_a_download_leaves_a_gateway_that_cannot_keep_its_version() {
 #[test]
 fn o_79_a_pipe_leaves_a_gateway_that_cannot_record_its_checkpoint() {
     with_two_shards(async |lab, client, own, _| {
-        let piece = random_bytes(1, MIB);
-        let begin = |n: usize| client.upload(BUCKET, &n.to_string(), None, Default::default());
-        let mut uploads = Vec::from_iter((0..NAMES).map(begin));
-        for upload in &mut uploads {
+        let hasty = client_at(lab, own).with_timeout(Duration::from_secs(5));
+        assert_eq!(put_all(&client, &Bytes::new()).await, [Ok(()); NAMES]);
+        lab.network().partition(&[own], &SECOND_SHARD);
+        let name = put_all(&hasty, &Bytes::new()).await.iter().position(Result::is_err).unwrap();
+        lab.network().heal();
+        let name = name.to_string();
+        eventually("the link is back", async || hasty.head(BUCKET, &name, None).await.is_ok())
+            .await;
+
+        let uploaded = |it: &String| lab.metric(it, "keelhaul_uploaded_bytes_total") > 0.0;
+        let (piece, mut upload) =
+            (random_bytes(1, MIB), client.upload(BUCKET, &name, None, Default::default()));
+        upload.write(piece.clone()).await.unwrap();
+        eventually("it has begun", async || lab.names("gateway").iter().any(uploaded)).await;
+        lab.network().partition(&[own], &SECOND_SHARD);
+        // More than the client keeps.
+        for _ in 1..160 {
             upload.write(piece.clone()).await.unwrap();
         }
-        let is_under_way =
-            async || lab.metric(own, "keelhaul_uploaded_bytes_total") > (NAMES * MIB / 2) as f64;
-        eventually("they have begun", is_under_way).await;
+        assert_eq!(upload.finish().await.unwrap().size, 160 * MIB as u64);
+    });
+}
+
+#[test]
+fn o_79_a_download_that_has_no_other_gateway_goes_on_without_its_shard() {
+    with_two_shards(async |lab, _, own, other| {
+        let (client, body) = (client_at(lab, own), random_bytes(1, 8 * MIB));
+        assert_eq!(put_all(&other, &body).await, [Ok(()); NAMES]);
+        let get = async |n: usize| client.get(BUCKET, &n.to_string(), Default::default()).await;
+        let downloads = join_all((0..NAMES).map(get)).await;
         lab.network().partition(&[own], &SECOND_SHARD);
-        // Each asks for a checkpoint as it rests, and waits for that no longer than its timeout.
-        sleep(Duration::from_secs(50)).await;
-        for finished in join_all(uploads.into_iter().map(|it| it.finish())).await {
-            assert_eq!(finished.unwrap().size, MIB as u64);
+        sleep(Duration::from_secs(15)).await;
+        for download in downloads {
+            assert!(download.unwrap().bytes().await.unwrap() == body);
         }
     });
 }

@@ -257,20 +257,27 @@ async fn o_131_a_version_that_is_current_again_answers_only_to_its_own_numbers()
     assert_eq!((remove(2).await, remove(4).await), (false, true));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn o_137_a_slow_commit_stops_an_undo_only_if_its_date_decides_what_is_put_back() {
-    let farm = keeping(Farm::replicated(|config| config.connections = 1).await).await;
-    let [good, bad] = ["good", "bad"].map(Bytes::from);
-    farm.put("film", &good).await;
-    let members = farm.cluster.names("catalog");
-    members.iter().for_each(|it| farm.cluster.pause(it));
-    let (_, then) = tokio::join!(farm.put("log", &good), async {
-        tokio::time::sleep(Duration::from_secs(3)).await;
-        let then = UndoTo::Time(keelhaul_model::now_ms());
-        members.iter().for_each(|it| farm.cluster.resume(it));
-        then
+/// A slow commit leaves the same doubt as a wrong clock.
+#[test]
+fn o_137_a_doubtful_date_stops_an_undo_only_where_it_decides() {
+    keelhaul_lab::Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(1), |lab| {
+        tokio::runtime::Runtime::new().unwrap().block_on(async {
+            let [right, ahead] =
+                ["gateway-0", "gateway-1"].map(|it| keelhaul_lab::farm::client_at(lab, it));
+            lab.skew_clock("gateway-1", 120_000);
+            right.create_bucket(BUCKET).await.unwrap();
+            right.set_versioning(BUCKET, |it| it.keep_ms = Versioning::FOREVER).await.unwrap();
+            let put = async |client: &Client, name| {
+                client.put(BUCKET, name, Bytes::new(), Default::default()).await.unwrap()
+            };
+            put(&right, "film").await;
+            put(&ahead, "log").await;
+            let then = moment().await;
+            put(&right, "film").await;
+            assert!(matches!(undo(&right, under("", then)).await[..], [UndoOutcome::Restored(_)]));
+            put(&right, "log").await;
+            let refused = right.undo(BUCKET, under("", then)).try_collect::<Vec<_>>().await;
+            assert_eq!(refused.unwrap_err().kind(), ErrorKind::Invalid);
+        });
     });
-    farm.put("film", &bad).await;
-    undo(&farm.client, under("", then)).await;
-    farm.assert_holds("film", &good).await;
 }

@@ -38,6 +38,7 @@ pub(super) struct Directory {
     budget: Budget,
     label: String,
     for_operator: bool,
+    stays: bool,
     local: Option<LocalAddress>,
 }
 
@@ -64,6 +65,7 @@ impl Directory {
             budget,
             label: config.label.clone(),
             for_operator: config.for_operator,
+            stays: !config.discover && config.gateways.len() == 1,
             local: config.local.clone(),
         })
     }
@@ -98,6 +100,7 @@ impl Directory {
             homes: wanted,
             reserved_slots: true,
             for_operator: self.for_operator,
+            stays: self.stays,
         };
         let hello = Bytes::from(hello.encode_to_vec());
         // This is the first part of the time that it takes to notice a silent gateway, or a slow one.

@@ -86,7 +86,9 @@ type Hello struct {
 	ReservedSlots bool `protobuf:"varint,4,opt,name=reserved_slots,json=reservedSlots,proto3" json:"reserved_slots,omitempty"`
 	// With an admin token, asks for a connection that carries only an operator's requests, and whose
 	// memory no tenant can take.
-	ForOperator   bool `protobuf:"varint,5,opt,name=for_operator,json=forOperator,proto3" json:"for_operator,omitempty"`
+	ForOperator bool `protobuf:"varint,5,opt,name=for_operator,json=forOperator,proto3" json:"for_operator,omitempty"`
+	// The client can use no other gateway, so its transfers are not to be sent elsewhere (O-79).
+	Stays         bool `protobuf:"varint,30,opt,name=stays,proto3" json:"stays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +158,13 @@ func (x *Hello) GetForOperator() bool {
 	return false
 }
 
+func (x *Hello) GetStays() bool {
+	if x != nil {
+		return x.Stays
+	}
+	return false
+}
+
 // The payload of WELCOME.
 type Welcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -170,7 +179,9 @@ type Welcome struct {
 	// The gateway cannot reach the catalog, or most storage nodes, just now (O-79).
 	CutOff bool `protobuf:"varint,9,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	// Changes when the catalog is restored from a backup. Libraries put it in their keys (O-73).
-	Origin        *uint64 `protobuf:"varint,10,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
+	Origin *uint64 `protobuf:"varint,10,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
+	// The most streams that the gateway lets a connection have, or 0 if it does not say (O-2).
+	MaxStreams    uint32 `protobuf:"varint,11,opt,name=max_streams,json=maxStreams,proto3" json:"max_streams,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +254,13 @@ func (x *Welcome) GetCutOff() bool {
 func (x *Welcome) GetOrigin() uint64 {
 	if x != nil && x.Origin != nil {
 		return *x.Origin
+	}
+	return 0
+}
+
+func (x *Welcome) GetMaxStreams() uint32 {
+	if x != nil {
+		return x.MaxStreams
 	}
 	return 0
 }
@@ -880,7 +898,9 @@ type IdempotencyKey struct {
 	Generation *uint64 `protobuf:"varint,3,opt,name=generation,proto3,oneof" json:"generation,omitempty"`
 	// In a key that a library made, the `origin` of the welcome that dated it (O-73). This too is no
 	// part of what tells one key from another.
-	Origin        *uint64 `protobuf:"varint,4,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
+	Origin *uint64 `protobuf:"varint,4,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
+	// Nobody will send this undated key after the retention time, so it may then be forgotten (O-18).
+	Passing       bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +961,13 @@ func (x *IdempotencyKey) GetOrigin() uint64 {
 		return *x.Origin
 	}
 	return 0
+}
+
+func (x *IdempotencyKey) GetPassing() bool {
+	if x != nil {
+		return x.Passing
+	}
+	return false
 }
 
 // What must be true of an object for a request to go ahead. With no test, anything goes.
@@ -2426,9 +2453,11 @@ func (x *Head) GetVersionId() uint64 {
 
 // Describes a name, even one that has no object (O-108). The answer is Probed.
 type Probe struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// Ask instead what a write with this key has saved (O-109).
+	Key           *IdempotencyKey `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2477,11 +2506,22 @@ func (x *Probe) GetName() string {
 	return ""
 }
 
+func (x *Probe) GetKey() *IdempotencyKey {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 type Probed struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *ObjectInfo            `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
 	// If there is no object, the number for `Condition.absent_since`.
-	AbsentSince   uint64 `protobuf:"varint,2,opt,name=absent_since,json=absentSince,proto3" json:"absent_since,omitempty"`
+	AbsentSince uint64 `protobuf:"varint,2,opt,name=absent_since,json=absentSince,proto3" json:"absent_since,omitempty"`
+	// How much of that is due to `raise_absences` and the like. The name's next version follows the rest.
+	RaisedBy uint64 `protobuf:"varint,3,opt,name=raised_by,json=raisedBy,proto3" json:"raised_by,omitempty"`
+	// Of `Probe.key`, without metadata.
+	Saved         *ObjectInfo `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2528,6 +2568,20 @@ func (x *Probed) GetAbsentSince() uint64 {
 		return x.AbsentSince
 	}
 	return 0
+}
+
+func (x *Probed) GetRaisedBy() uint64 {
+	if x != nil {
+		return x.RaisedBy
+	}
+	return 0
+}
+
+func (x *Probed) GetSaved() *ObjectInfo {
+	if x != nil {
+		return x.Saved
+	}
+	return nil
 }
 
 // Removes an object. The answer is Deleted.
@@ -5201,7 +5255,13 @@ type ConfigureBucket struct {
 	//	*ConfigureBucket_Feed
 	Change isConfigureBucket_Change `protobuf_oneof:"change"`
 	// More changes, for the same commit. Only their `change` counts.
-	Together      []*ConfigureBucket `protobuf:"bytes,8,rep,name=together,proto3" json:"together,omitempty"`
+	Together []*ConfigureBucket `protobuf:"bytes,8,rep,name=together,proto3" json:"together,omitempty"`
+	// Random, and the same in every attempt of a caller who cannot keep to one revision (O-125).
+	Call *uint64 `protobuf:"fixed64,9,opt,name=call,proto3,oneof" json:"call,omitempty"`
+	// First raise the number of every name that has no object (O-108). It needs no revision.
+	RaiseAbsences bool `protobuf:"varint,30,opt,name=raise_absences,json=raiseAbsences,proto3" json:"raise_absences,omitempty"`
+	// With no change: answer with a BucketStanding. Unless it is empty, it is an earlier one's `lineage` (O-110).
+	StandingSince []byte `protobuf:"bytes,31,opt,name=standing_since,json=standingSince,proto3,oneof" json:"standing_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5318,6 +5378,27 @@ func (x *ConfigureBucket) GetTogether() []*ConfigureBucket {
 	return nil
 }
 
+func (x *ConfigureBucket) GetCall() uint64 {
+	if x != nil && x.Call != nil {
+		return *x.Call
+	}
+	return 0
+}
+
+func (x *ConfigureBucket) GetRaiseAbsences() bool {
+	if x != nil {
+		return x.RaiseAbsences
+	}
+	return false
+}
+
+func (x *ConfigureBucket) GetStandingSince() []byte {
+	if x != nil {
+		return x.StandingSince
+	}
+	return nil
+}
+
 type isConfigureBucket_Change interface {
 	isConfigureBucket_Change()
 }
@@ -5360,6 +5441,70 @@ func (*ConfigureBucket_LogTo) isConfigureBucket_Change() {}
 
 func (*ConfigureBucket_Feed) isConfigureBucket_Change() {}
 
+// What a mirror must know of a bucket, and cannot tell from its names.
+type BucketStanding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Stands for all that the cluster's root shard has confirmed so far.
+	Lineage []byte `protobuf:"bytes,31,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	// The cluster has been put back to before `standing_since`.
+	WentBack bool `protobuf:"varint,32,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
+	// Up to so many of the bucket's objects are known to have lost bytes.
+	LostObjects   uint64 `protobuf:"varint,33,opt,name=lost_objects,json=lostObjects,proto3" json:"lost_objects,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketStanding) Reset() {
+	*x = BucketStanding{}
+	mi := &file_object_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketStanding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketStanding) ProtoMessage() {}
+
+func (x *BucketStanding) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketStanding.ProtoReflect.Descriptor instead.
+func (*BucketStanding) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *BucketStanding) GetLineage() []byte {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+func (x *BucketStanding) GetWentBack() bool {
+	if x != nil {
+		return x.WentBack
+	}
+	return false
+}
+
+func (x *BucketStanding) GetLostObjects() uint64 {
+	if x != nil {
+		return x.LostObjects
+	}
+	return 0
+}
+
 // What a bucket has besides its objects.
 type BucketSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5384,14 +5529,16 @@ type BucketSettings struct {
 	// What `log_to` is being changed to; with no bucket, it is being turned off. It is not stored.
 	PendingLogTo *LogTo `protobuf:"bytes,10,opt,name=pending_log_to,json=pendingLogTo,proto3" json:"pending_log_to,omitempty"`
 	// For the cluster's own use: its map follows these settings. Before catalog format 3, the map prevailed.
-	LeadsMap      bool `protobuf:"varint,11,opt,name=leads_map,json=leadsMap,proto3" json:"leads_map,omitempty"`
+	LeadsMap bool `protobuf:"varint,11,opt,name=leads_map,json=leadsMap,proto3" json:"leads_map,omitempty"`
+	// For the cluster's own use: the last 64 of `ConfigureBucket.call` that were committed, oldest first.
+	Calls         []uint64 `protobuf:"fixed64,12,rep,packed,name=calls,proto3" json:"calls,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5403,7 +5550,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5416,7 +5563,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{62}
+	return file_object_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BucketSettings) GetRevision() uint64 {
@@ -5503,6 +5650,13 @@ func (x *BucketSettings) GetLeadsMap() bool {
 	return false
 }
 
+func (x *BucketSettings) GetCalls() []uint64 {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
 // How a bucket keeps the versions that are replaced or deleted (O-130).
 type Versioning struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5520,7 +5674,7 @@ type Versioning struct {
 
 func (x *Versioning) Reset() {
 	*x = Versioning{}
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5532,7 +5686,7 @@ func (x *Versioning) String() string {
 func (*Versioning) ProtoMessage() {}
 
 func (x *Versioning) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5545,7 +5699,7 @@ func (x *Versioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versioning.ProtoReflect.Descriptor instead.
 func (*Versioning) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{63}
+	return file_object_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *Versioning) GetKeepMs() uint64 {
@@ -5590,7 +5744,7 @@ type LogTo struct {
 
 func (x *LogTo) Reset() {
 	*x = LogTo{}
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5602,7 +5756,7 @@ func (x *LogTo) String() string {
 func (*LogTo) ProtoMessage() {}
 
 func (x *LogTo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5615,7 +5769,7 @@ func (x *LogTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTo.ProtoReflect.Descriptor instead.
 func (*LogTo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{64}
+	return file_object_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *LogTo) GetBucket() string {
@@ -5653,7 +5807,7 @@ type Via struct {
 
 func (x *Via) Reset() {
 	*x = Via{}
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5665,7 +5819,7 @@ func (x *Via) String() string {
 func (*Via) ProtoMessage() {}
 
 func (x *Via) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5678,7 +5832,7 @@ func (x *Via) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Via.ProtoReflect.Descriptor instead.
 func (*Via) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{65}
+	return file_object_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *Via) GetAddress() string {
@@ -5717,7 +5871,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5729,7 +5883,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5742,7 +5896,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{66}
+	return file_object_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *ReportRefusal) GetBucket() string {
@@ -5785,7 +5939,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5797,7 +5951,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5810,7 +5964,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{67}
+	return file_object_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -5848,7 +6002,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5860,7 +6014,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5873,7 +6027,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{68}
+	return file_object_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -5934,7 +6088,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5946,7 +6100,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5959,7 +6113,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{69}
+	return file_object_proto_rawDescGZIP(), []int{70}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -5973,7 +6127,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5985,7 +6139,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5998,7 +6152,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{70}
+	return file_object_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *AdminView) GetText() string {
@@ -6019,7 +6173,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6031,7 +6185,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6044,7 +6198,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{71}
+	return file_object_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -6067,7 +6221,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6079,7 +6233,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6092,7 +6246,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{72}
+	return file_object_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -6120,7 +6274,7 @@ type Past_Run struct {
 
 func (x *Past_Run) Reset() {
 	*x = Past_Run{}
-	mi := &file_object_proto_msgTypes[74]
+	mi := &file_object_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6132,7 +6286,7 @@ func (x *Past_Run) String() string {
 func (*Past_Run) ProtoMessage() {}
 
 func (x *Past_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[74]
+	mi := &file_object_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6173,7 +6327,7 @@ type Past_Absence struct {
 
 func (x *Past_Absence) Reset() {
 	*x = Past_Absence{}
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6185,7 +6339,7 @@ func (x *Past_Absence) String() string {
 func (*Past_Absence) ProtoMessage() {}
 
 func (x *Past_Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6226,7 +6380,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6238,7 +6392,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6279,7 +6433,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[77]
+	mi := &file_object_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6291,7 +6445,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[77]
+	mi := &file_object_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6334,7 +6488,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[78]
+	mi := &file_object_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6346,7 +6500,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[78]
+	mi := &file_object_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6393,7 +6547,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[79]
+	mi := &file_object_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6405,7 +6559,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[79]
+	mi := &file_object_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6432,13 +6586,14 @@ var File_object_proto protoreflect.FileDescriptor
 
 const file_object_proto_rawDesc = "" +
 	"\n" +
-	"\fobject.proto\x12\x0fkeelhaul.object\"\x93\x01\n" +
+	"\fobject.proto\x12\x0fkeelhaul.object\"\xa9\x01\n" +
 	"\x05Hello\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
 	"\x05label\x18\x02 \x01(\tR\x05label\x12\x14\n" +
 	"\x05homes\x18\x03 \x01(\rR\x05homes\x12%\n" +
 	"\x0ereserved_slots\x18\x04 \x01(\bR\rreservedSlots\x12!\n" +
-	"\ffor_operator\x18\x05 \x01(\bR\vforOperator\"\xbc\x01\n" +
+	"\ffor_operator\x18\x05 \x01(\bR\vforOperator\x12\x14\n" +
+	"\x05stays\x18\x1e \x01(\bR\x05stays\"\xdd\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1a\n" +
@@ -6446,7 +6601,9 @@ const file_object_proto_rawDesc = "" +
 	"\fstripe_bytes\x18\b \x01(\rR\vstripeBytes\x12\x17\n" +
 	"\acut_off\x18\t \x01(\bR\x06cutOff\x12\x1b\n" +
 	"\x06origin\x18\n" +
-	" \x01(\x04H\x00R\x06origin\x88\x01\x01B\t\n" +
+	" \x01(\x04H\x00R\x06origin\x88\x01\x01\x12\x1f\n" +
+	"\vmax_streams\x18\v \x01(\rR\n" +
+	"maxStreamsB\t\n" +
 	"\a_origin\"\xb8\x02\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
@@ -6499,14 +6656,15 @@ const file_object_proto_rawDesc = "" +
 	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucket\x12G\n" +
 	"\x0ereport_refusal\x18[ \x01(\v2\x1e.keelhaul.object.ReportRefusalH\x00R\rreportRefusal\x12.\n" +
 	"\x05probe\x18P \x01(\v2\x16.keelhaul.object.ProbeH\x00R\x05probeB\v\n" +
-	"\toperation\"\x99\x01\n" +
+	"\toperation\"\xb3\x01\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tissued_ms\x18\x02 \x01(\x04R\bissuedMs\x12#\n" +
 	"\n" +
 	"generation\x18\x03 \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01\x12\x1b\n" +
-	"\x06origin\x18\x04 \x01(\x04H\x01R\x06origin\x88\x01\x01B\r\n" +
+	"\x06origin\x18\x04 \x01(\x04H\x01R\x06origin\x88\x01\x01\x12\x18\n" +
+	"\apassing\x18\x05 \x01(\bR\apassingB\r\n" +
 	"\v_generationB\t\n" +
 	"\a_origin\"\xc3\x01\n" +
 	"\tCondition\x12\x18\n" +
@@ -6642,13 +6800,16 @@ const file_object_proto_rawDesc = "" +
 	"\tcondition\x18\x03 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x12\"\n" +
 	"\n" +
 	"version_id\x18\x04 \x01(\x04H\x00R\tversionId\x88\x01\x01B\r\n" +
-	"\v_version_id\"3\n" +
+	"\v_version_id\"f\n" +
 	"\x05Probe\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"`\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
+	"\x03key\x18\x03 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\"\xb0\x01\n" +
 	"\x06Probed\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\x12!\n" +
-	"\fabsent_since\x18\x02 \x01(\x04R\vabsentSince\"\xc2\x01\n" +
+	"\fabsent_since\x18\x02 \x01(\x04R\vabsentSince\x12\x1b\n" +
+	"\traised_by\x18\x03 \x01(\x04R\braisedBy\x121\n" +
+	"\x05saved\x18\x04 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x05saved\"\xc2\x01\n" +
 	"\x06Delete\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -6882,7 +7043,7 @@ const file_object_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
 	"\f_space_bytesB\n" +
 	"\n" +
-	"\b_objects\"\xa3\x05\n" +
+	"\b_objects\"\xab\x06\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
@@ -6895,7 +7056,10 @@ const file_object_proto_rawDesc = "" +
 	"versioning\x12/\n" +
 	"\x06log_to\x18\x14 \x01(\v2\x16.keelhaul.object.LogToH\x00R\x05logTo\x12\x14\n" +
 	"\x04feed\x18\a \x01(\bH\x00R\x04feed\x12<\n" +
-	"\btogether\x18\b \x03(\v2 .keelhaul.object.ConfigureBucketR\btogether\x1af\n" +
+	"\btogether\x18\b \x03(\v2 .keelhaul.object.ConfigureBucketR\btogether\x12\x17\n" +
+	"\x04call\x18\t \x01(\x06H\x02R\x04call\x88\x01\x01\x12%\n" +
+	"\x0eraise_absences\x18\x1e \x01(\bR\rraiseAbsences\x12*\n" +
+	"\x0estanding_since\x18\x1f \x01(\fH\x03R\rstandingSince\x88\x01\x01\x1af\n" +
 	"\bDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1f\n" +
@@ -6904,7 +7068,13 @@ const file_object_proto_rawDesc = "" +
 	"\tLifecycle\x124\n" +
 	"\x05rules\x18\x01 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\x05rulesB\b\n" +
 	"\x06changeB\v\n" +
-	"\t_revision\"\xa9\x05\n" +
+	"\t_revisionB\a\n" +
+	"\x05_callB\x11\n" +
+	"\x0f_standing_since\"j\n" +
+	"\x0eBucketStanding\x12\x18\n" +
+	"\alineage\x18\x1f \x01(\fR\alineage\x12\x1b\n" +
+	"\twent_back\x18  \x01(\bR\bwentBack\x12!\n" +
+	"\flost_objects\x18! \x01(\x04R\vlostObjects\"\xbf\x05\n" +
 	"\x0eBucketSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
 	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
@@ -6920,7 +7090,8 @@ const file_object_proto_rawDesc = "" +
 	"\fpending_feed\x18\t \x01(\bR\vpendingFeed\x12<\n" +
 	"\x0epending_log_to\x18\n" +
 	" \x01(\v2\x16.keelhaul.object.LogToR\fpendingLogTo\x12\x1b\n" +
-	"\tleads_map\x18\v \x01(\bR\bleadsMap\x1a<\n" +
+	"\tleads_map\x18\v \x01(\bR\bleadsMap\x12\x14\n" +
+	"\x05calls\x18\f \x03(\x06R\x05calls\x1a<\n" +
 	"\x0eDocumentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"\x94\x01\n" +
@@ -6988,7 +7159,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 81)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -7053,28 +7224,29 @@ var file_object_proto_goTypes = []any{
 	(*Usage)(nil),                     // 60: keelhaul.object.Usage
 	(*Quota)(nil),                     // 61: keelhaul.object.Quota
 	(*ConfigureBucket)(nil),           // 62: keelhaul.object.ConfigureBucket
-	(*BucketSettings)(nil),            // 63: keelhaul.object.BucketSettings
-	(*Versioning)(nil),                // 64: keelhaul.object.Versioning
-	(*LogTo)(nil),                     // 65: keelhaul.object.LogTo
-	(*Via)(nil),                       // 66: keelhaul.object.Via
-	(*ReportRefusal)(nil),             // 67: keelhaul.object.ReportRefusal
-	(*RevokedUrl)(nil),                // 68: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 69: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 70: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 71: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 72: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 73: keelhaul.object.AdminPolicy
-	nil,                               // 74: keelhaul.object.Metadata.AttributesEntry
-	(*Past_Run)(nil),                  // 75: keelhaul.object.Past.Run
-	(*Past_Absence)(nil),              // 76: keelhaul.object.Past.Absence
-	(*Range_Bounded)(nil),             // 77: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 78: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 79: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 80: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 81: keelhaul.object.BucketSettings.DocumentsEntry
+	(*BucketStanding)(nil),            // 63: keelhaul.object.BucketStanding
+	(*BucketSettings)(nil),            // 64: keelhaul.object.BucketSettings
+	(*Versioning)(nil),                // 65: keelhaul.object.Versioning
+	(*LogTo)(nil),                     // 66: keelhaul.object.LogTo
+	(*Via)(nil),                       // 67: keelhaul.object.Via
+	(*ReportRefusal)(nil),             // 68: keelhaul.object.ReportRefusal
+	(*RevokedUrl)(nil),                // 69: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 70: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 71: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 72: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 73: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 74: keelhaul.object.AdminPolicy
+	nil,                               // 75: keelhaul.object.Metadata.AttributesEntry
+	(*Past_Run)(nil),                  // 76: keelhaul.object.Past.Run
+	(*Past_Absence)(nil),              // 77: keelhaul.object.Past.Absence
+	(*Range_Bounded)(nil),             // 78: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 79: keelhaul.object.ListPage.Entry
+	(*ConfigureBucket_Document)(nil),  // 80: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 81: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 82: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
-	66,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
+	67,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
 	12,  // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
 	19,  // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
 	23,  // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
@@ -7084,7 +7256,7 @@ var file_object_proto_depIdxs = []int32{
 	52,  // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
 	53,  // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
 	54,  // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	70,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	71,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
 	37,  // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
 	28,  // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
 	30,  // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
@@ -7095,19 +7267,19 @@ var file_object_proto_depIdxs = []int32{
 	45,  // 18: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
 	46,  // 19: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
 	50,  // 20: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	72,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	71,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	73,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	73,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	72,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	74,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
 	57,  // 24: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
 	62,  // 25: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	67,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
+	68,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
 	24,  // 27: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
-	74,  // 28: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	75,  // 28: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
 	7,   // 29: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
 	8,   // 30: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
 	10,  // 31: keelhaul.object.ObjectInfo.past:type_name -> keelhaul.object.Past
-	75,  // 32: keelhaul.object.Past.numbers:type_name -> keelhaul.object.Past.Run
-	76,  // 33: keelhaul.object.Past.absences:type_name -> keelhaul.object.Past.Absence
+	76,  // 32: keelhaul.object.Past.numbers:type_name -> keelhaul.object.Past.Run
+	77,  // 33: keelhaul.object.Past.absences:type_name -> keelhaul.object.Past.Absence
 	5,   // 34: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
 	6,   // 35: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
 	7,   // 36: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
@@ -7115,82 +7287,84 @@ var file_object_proto_depIdxs = []int32{
 	11,  // 38: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
 	14,  // 39: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
 	8,   // 40: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	77,  // 41: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	78,  // 41: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
 	18,  // 42: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
 	6,   // 43: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
 	9,   // 44: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
 	7,   // 45: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
 	9,   // 46: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
 	6,   // 47: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	9,   // 48: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
-	5,   // 49: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 50: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	9,   // 51: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
-	5,   // 52: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 53: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
-	29,  // 54: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
-	11,  // 55: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
-	7,   // 56: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
-	7,   // 57: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
-	8,   // 58: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
-	5,   // 59: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
-	35,  // 60: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
-	9,   // 61: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
-	33,  // 62: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
-	78,  // 63: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,   // 64: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	38,  // 65: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,   // 66: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 67: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,   // 68: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,   // 69: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,   // 70: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	11,  // 71: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
-	5,   // 72: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,   // 73: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,   // 74: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	6,   // 75: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
-	11,  // 76: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 77: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 78: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,   // 79: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	14,  // 80: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,   // 81: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	11,  // 82: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 83: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,   // 84: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	49,  // 85: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	47,  // 86: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,   // 87: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	49,  // 88: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	49,  // 89: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,   // 90: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,   // 91: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	55,  // 92: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	59,  // 93: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	61,  // 94: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	60,  // 95: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	61,  // 96: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	79,  // 97: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	68,  // 98: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	80,  // 99: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	64,  // 100: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	65,  // 101: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
-	62,  // 102: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
-	81,  // 103: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	68,  // 104: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	69,  // 105: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	64,  // 106: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	64,  // 107: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	65,  // 108: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
-	65,  // 109: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
-	9,   // 110: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	69,  // 111: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	112, // [112:112] is the sub-list for method output_type
-	112, // [112:112] is the sub-list for method input_type
-	112, // [112:112] is the sub-list for extension type_name
-	112, // [112:112] is the sub-list for extension extendee
-	0,   // [0:112] is the sub-list for field type_name
+	5,   // 48: keelhaul.object.Probe.key:type_name -> keelhaul.object.IdempotencyKey
+	9,   // 49: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
+	9,   // 50: keelhaul.object.Probed.saved:type_name -> keelhaul.object.ObjectInfo
+	5,   // 51: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 52: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,   // 53: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,   // 54: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 55: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	29,  // 56: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	11,  // 57: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
+	7,   // 58: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,   // 59: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,   // 60: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,   // 61: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	35,  // 62: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,   // 63: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	33,  // 64: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	79,  // 65: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,   // 66: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	38,  // 67: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,   // 68: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 69: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,   // 70: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,   // 71: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,   // 72: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	11,  // 73: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
+	5,   // 74: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,   // 75: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 76: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	6,   // 77: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
+	11,  // 78: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 79: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 80: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,   // 81: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	14,  // 82: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,   // 83: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	11,  // 84: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 85: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,   // 86: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	49,  // 87: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	47,  // 88: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,   // 89: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	49,  // 90: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	49,  // 91: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,   // 92: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	5,   // 93: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	55,  // 94: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	59,  // 95: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	61,  // 96: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	60,  // 97: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	61,  // 98: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	80,  // 99: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	69,  // 100: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	81,  // 101: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	65,  // 102: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	66,  // 103: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
+	62,  // 104: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
+	82,  // 105: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	69,  // 106: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	70,  // 107: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	65,  // 108: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	65,  // 109: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	66,  // 110: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
+	66,  // 111: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
+	9,   // 112: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	70,  // 113: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -7268,17 +7442,17 @@ func file_object_proto_init() {
 		(*ConfigureBucket_LogTo)(nil),
 		(*ConfigureBucket_Feed)(nil),
 	}
-	file_object_proto_msgTypes[63].OneofWrappers = []any{}
-	file_object_proto_msgTypes[65].OneofWrappers = []any{}
-	file_object_proto_msgTypes[72].OneofWrappers = []any{}
-	file_object_proto_msgTypes[78].OneofWrappers = []any{}
+	file_object_proto_msgTypes[64].OneofWrappers = []any{}
+	file_object_proto_msgTypes[66].OneofWrappers = []any{}
+	file_object_proto_msgTypes[73].OneofWrappers = []any{}
+	file_object_proto_msgTypes[79].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   81,
+			NumMessages:   82,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
