@@ -15,8 +15,12 @@ request, and one from half of the storage nodes, for writes. An island with both
 refusing the recovery, and to the recovery it looks like a site that has burnt down, for which backups exist. An island with only the
 root looks like a cluster that is down to its last copies, which must be readable.
 
+An independent test found two mistakes in the second lease. It counted only nodes, so the loss of one large machine stopped all
+writes: half of the domains now do too. And a gateway had it unasked at its start: writes now wait for a first answer. Buckets and
+their settings do not need it.
+
 **Cost.** A gateway may dial one storage node every two seconds, and asks half of them every 30 s. A cluster that has lost over half
-of its storage nodes takes no write after 90 s, until those are back, given up or outnumbered.
+of its storage nodes and domains takes no write after 90 s, until those are back, given up or outnumbered.
 
 **Tests.** `s_6_a_gateway_stops_serving_without_the_root_and_stops_writing_without_half_of_the_storage`, and
 `a_gateway_that_still_has_its_root_stops_once_it_meets_a_later_generation`.

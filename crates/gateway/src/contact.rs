@@ -32,7 +32,7 @@ pub(crate) enum Lease {
     Either,
     /// The root shard, which alone knows of every revocation.
     Root,
-    /// Half of the storage nodes, since the root may itself have been abandoned. Only writes need it, so
+    /// Half of the storage nodes or of their domains, since the root may itself have been abandoned. Only writes need it, so
     /// that last copies can be read.
     Storage,
 }
@@ -97,12 +97,18 @@ struct Term {
     heard: Moment,
     /// A question that was asked after the limit has had none.
     is_over: bool,
+    /// No question has had an answer yet, and `heard` is when the gateway started.
+    is_new: bool,
 }
 
 impl Contact {
     /// For a gateway that has just read the map.
     pub(crate) fn new() -> Self {
-        let terms = [Term { heard: Moment::now(), is_over: false }; 3];
+        let terms = [false, false, true].map(|is_new| Term {
+            heard: Moment::now(),
+            is_over: false,
+            is_new,
+        });
         Self(watch::Sender::new(State {
             terms,
             is_replaced: false,
@@ -116,7 +122,7 @@ impl Contact {
         self.0.send_modify(|state| {
             let term = &mut state.terms[lease as usize];
             if asked.0 >= term.heard.0 {
-                *term = Term { heard: asked, is_over: false };
+                *term = Term { heard: asked, is_over: false, is_new: false };
             }
             state.has_missed_a_revocation &= !matches!(lease, Lease::Root);
         });
@@ -157,7 +163,10 @@ impl Contact {
 
     /// Asks the storage nodes for the time before the first client does, but waits only a moment.
     pub(crate) async fn greet(&self, map: &ClusterMap, storage: &StorageClient) {
-        _ = timeout(CHECK_EVERY, enough_serve(self, map, &for_questions(storage))).await;
+        let (asked, storage) = (Moment::now(), for_questions(storage));
+        if timeout(CHECK_EVERY, enough_serve(self, map, &storage, are_half)).await == Ok(true) {
+            self.renew(Lease::Storage, asked);
+        }
     }
 
     /// Never returns.
@@ -167,16 +176,18 @@ impl Contact {
         maps: &watch::Receiver<Arc<ClusterMap>>,
         storage: &StorageClient,
     ) {
-        let storage = for_questions(storage);
-        let ask_storage = || async {
-            let map = maps.borrow().clone();
-            timeout(PEER_TIMEOUT, enough_serve(self, &map, &storage)).await == Ok(true)
+        let storage = &for_questions(storage);
+        let ask_storage = |suffice: Quorum| {
+            move || async move {
+                let map = maps.borrow().clone();
+                timeout(PEER_TIMEOUT, enough_serve(self, &map, storage, suffice)).await == Ok(true)
+            }
         };
         tokio::join!(
-            self.keep_up(Lease::Either, ask_storage),
+            self.keep_up(Lease::Either, ask_storage(are_enough)),
             self.keep_up(Lease::Root, || async { catalog.refresh_map().await.is_ok() }),
-            self.keep_up(Lease::Storage, ask_storage),
-            self.await_replacement(maps, &storage)
+            self.keep_up(Lease::Storage, ask_storage(are_half)),
+            self.await_replacement(maps, storage)
         );
     }
 
@@ -206,12 +217,15 @@ impl Contact {
         loop {
             sleep(CHECK_EVERY).await;
             let (asked, silence) = (Moment::now(), self.0.borrow().silence(lease));
-            if silence < lease.due() {
+            let is_new = self.0.borrow().terms[lease as usize].is_new;
+            // Requests wait for a first answer, since the other nodes may be starting too.
+            let limit = if is_new { Lease::Either.limit() } else { lease.limit() };
+            if silence < lease.due() && !is_new {
                 continue;
             }
             if ask().await {
                 self.renew(lease, asked);
-            } else if silence >= lease.limit() {
+            } else if silence >= limit {
                 self.0.send_modify(|state| {
                     state.terms[lease as usize].is_over = !state.is_fresh(lease);
                 });
@@ -226,7 +240,7 @@ impl State {
     }
 
     fn is_fresh(&self, lease: Lease) -> bool {
-        self.silence(lease) < lease.limit()
+        self.silence(lease) < lease.limit() && !self.terms[lease as usize].is_new
     }
 
     fn is_over(&self, lease: Lease) -> bool {
@@ -255,7 +269,12 @@ fn for_questions(storage: &StorageClient) -> StorageClient {
     storage.for_request(context, Default::default())
 }
 
-async fn enough_serve(contact: &Contact, map: &ClusterMap, storage: &StorageClient) -> bool {
+async fn enough_serve(
+    contact: &Contact,
+    map: &ClusterMap,
+    storage: &StorageClient,
+    suffice: Quorum,
+) -> bool {
     let mut all = Vec::from_iter(map.storage_nodes.iter().filter(|it| !it.drained && !it.given_up));
     all.sort_by_key(|node| node.down);
     let ask = |at: usize| {
@@ -274,17 +293,29 @@ async fn enough_serve(contact: &Contact, map: &ClusterMap, storage: &StorageClie
         let Some((at, date_ms)) = answer else { continue };
         heard.push(all[at]);
         earliest_ms = earliest_ms.min(date_ms);
-        if are_enough(&heard, &all) {
-            contact.0.send_modify(|state| state.others_date = (earliest_ms, Instant::now()));
+        if suffice(&heard, &all) {
+            if heard.len() >= all.len().min(2) {
+                contact.0.send_modify(|state| state.others_date = (earliest_ms, Instant::now()));
+            }
             return true;
         }
     }
     all.is_empty()
 }
 
+/// Whether the nodes that have been heard will do, of all that there are.
+type Quorum = fn(&[&StorageNode], &[&StorageNode]) -> bool;
+
+fn domains(nodes: &[&StorageNode]) -> usize {
+    BTreeSet::from_iter(nodes.iter().map(|it| &it.domain)).len()
+}
+
+/// One machine may have most of the nodes, and its loss must stop no write.
+fn are_half(heard: &[&StorageNode], all: &[&StorageNode]) -> bool {
+    2 * heard.len() >= all.len() || 2 * domains(heard) >= domains(all)
+}
+
 fn are_enough(heard: &[&StorageNode], all: &[&StorageNode]) -> bool {
-    let domains =
-        |nodes: &[&StorageNode]| BTreeSet::from_iter(nodes.iter().map(|it| &it.domain)).len();
     2 * heard.len() >= all.len() && domains(heard) >= domains(all).min(2)
 }
 
@@ -304,6 +335,22 @@ mod tests {
         };
         assert!(suffice(2, "abc") && suffice(2, "abcd") && suffice(4, "aaabc") && suffice(1, "a"));
         assert!(!suffice(1, "abc") && !suffice(2, "abcde") && !suffice(3, "aaabc"));
+    }
+
+    #[test]
+    fn the_loss_of_a_domain_that_has_most_of_the_nodes_stops_no_write() {
+        let node = |domain: char| StorageNode { domain: domain.into(), ..Default::default() };
+        let nodes = Vec::from_iter("aabcccc".chars().map(node));
+        let all = Vec::from_iter(&nodes);
+        assert!(are_half(&all[..3], &all) && !are_half(&all[..2], &all));
+    }
+
+    #[tokio::test]
+    async fn p1_h_a_gateway_that_has_just_started_takes_no_write_until_storage_has_answered() {
+        let contact = Contact::new();
+        assert!(contact.check(Kind::Put).now_or_never().is_none());
+        contact.renew(Lease::Storage, Moment::now());
+        assert!(contact.check(Kind::Put).await.is_ok());
     }
 
     #[tokio::test]
