@@ -10,6 +10,7 @@
 
 **Cost.** One more field in the protocol. Older clients answer as before.
 
-**Test.** `o_14_the_keyed_removal_of_a_locked_version_fails_for_certain`, and a case in the shared table of outcomes.
+**Test.** `o_14_the_keyed_removal_of_a_locked_version_fails_for_certain`, a case in the shared table of outcomes, and for the front,
+`test_every_attempt_to_remove_a_locked_version_is_refused` in `testing/interop/test_sdk_retries.py`.
 
 **Topic:** In gateways and the S3 front.

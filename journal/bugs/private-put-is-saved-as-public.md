@@ -11,4 +11,6 @@ nothing.
 **Test.** The finder's script. `test_a_private_put_is_not_saved_as_public_once_its_receipt_has_expired` in
 `testing/interop/test_withdrawals.py`.
 
+It fails at `195dfb0a` if it is given an `Idempotency-Key`, since that release ignored an SDK's id.
+
 **Topic:** In gateways and the S3 front.
