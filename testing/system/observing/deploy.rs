@@ -47,6 +47,7 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
             "#throttle",
             "#repair_rate",
             "#quota",
+            "#forget_keys_after",
             "#token_file",
             "#tls_certificate",
             "#tls_key",
