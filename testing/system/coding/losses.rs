@@ -66,7 +66,14 @@ fn p1_g_every_boundary_of_6_plus_3_reads_back_with_and_without_three_nodes() {
 /// Takes away each set of `lost` nodes in turn. Then destroys two sets for good, with a repair between.
 fn any_nodes_can_go(count: usize, lost: u32) {
     let cluster = Harness::start(nodes(count).set("storage.node.threads=1"));
-    save(&cluster, "objects", (1..=8).map(|n| CELL + n * 47_111));
+    for size in (1..=8).map(|n| CELL + n * 47_111) {
+        // An upload that is held up is kept as three copies, which three failures may take.
+        wait_until("it is saved as a coded chunk", || {
+            let before = cluster.coded_bytes();
+            save(&cluster, "objects", [size]);
+            cluster.coded_bytes() - before == size
+        });
+    }
     cluster.wait_healthy();
     cluster.stop_repair();
     let sets: Vec<_> = (0u32..1 << count).filter(|set| set.count_ones() == lost).collect();

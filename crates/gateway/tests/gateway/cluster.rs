@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_chunks::StorageClient;
-use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::one_minute::{eventually, eventually_some};
 use keelhaul_lab::{files_under, http_get};
 use keelhaul_model::chunk::{Chunk, Layout, Scheme};
 use keelhaul_model::cluster::{ClusterMap, Group, Keeper, StorageNode, Topology};
@@ -289,8 +289,9 @@ impl Cluster {
 }
 
 async fn scrape(address: SocketAddr, series: &str) -> Option<f64> {
-    let get = tokio::task::spawn_blocking(move || http_get(address, "/metrics"));
-    let page = get.await.unwrap().unwrap();
+    // A node cuts off a scrape that takes over 5 s, as one may while the tests' disk holds its threads.
+    let get = || tokio::task::spawn_blocking(move || http_get(address, "/metrics"));
+    let page = eventually_some("a node shows its metrics", async || get().await.unwrap()).await;
     let prefix = format!("keelhaul_{series} ");
     page.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
 }
