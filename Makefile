@@ -75,7 +75,8 @@ test: test-programs
 timed/%:
 	@scripts/timed $* $(OWN_JOBS) $(MAKE) --no-print-directory $*
 
-TEST_JOBS ?= $(shell expr $(CORES) / 2 + 3)
+# Each part runs many tests at once. More parts end a little sooner, but starve one another.
+TEST_JOBS ?= $(shell expr $(CORES) / 8 + 2)
 # Cargo would look for this make's job server, which is closed to it.
 OWN_JOBS := env -u MAKEFLAGS -u MFLAGS
 # Always the same packages, or Cargo would choose other features, and build everything again.
@@ -84,7 +85,7 @@ RUST_SUITES := $(sort $(basename $(notdir $(wildcard bench/*/tests/* crates/*/te
 SIMULATORS := $(filter sim_%,$(RUST_SUITES))
 # The longest come first, so that none of them is left to run alone at the end.
 TEST_PARTS := test-python test-s3 $(GO_MODULES:%=test-go/%) test-units test-packages \
-	$(addprefix test-rust/,rollback recover security keeper neighbours $(filter-out faults $(SIMULATORS),$(RUST_SUITES)))
+	$(addprefix test-rust/,neighbours client keeper rollback security coding mirror recover $(filter-out faults $(SIMULATORS),$(RUST_SUITES)))
 
 test-programs: setup
 	scripts/setup debian drives go nspawn observers venv

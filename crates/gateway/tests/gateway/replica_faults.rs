@@ -271,9 +271,14 @@ async fn p4_h_the_chunk_of_a_refused_put_is_not_served_though_storage_knows_it_a
 
     let (cluster, peer) = Cluster::start(Plan::default()).await;
     let condition = Some(Condition { test: Some(condition::Test::Absent(true)) });
-    let if_absent = || Put { salt: 7, size: Some(1000), condition, ..put("a") };
-    peer.put_as(if_absent(), &[1; 1000]).await.unwrap();
-    assert_eq!(peer.put_as(if_absent(), &[2; 1000]).await, Err(ErrorKind::ConditionFailed));
-    peer.expect("a", &[1; 1000]).await;
-    assert_eq!(cluster.metric("guesses_total").await, 1.0);
+    // No guess is made while a node seems slow.
+    eventually("a get makes a guess", async || {
+        let name = rand::random::<u64>().to_string();
+        let if_absent = || Put { salt: 7, size: Some(1000), condition, ..put(&name) };
+        peer.put_as(if_absent(), &[1; 1000]).await.unwrap();
+        assert_eq!(peer.put_as(if_absent(), &[2; 1000]).await, Err(ErrorKind::ConditionFailed));
+        peer.expect(&name, &[1; 1000]).await;
+        cluster.metric("guesses_total").await == 1.0
+    })
+    .await;
 }
