@@ -2,6 +2,7 @@
 
 import os
 import re
+import signal
 import socket
 import subprocess
 import threading
@@ -115,8 +116,22 @@ class Restarts(PrefixCase):
         statuses = sum(crowd, Counter())
         self.assertEqual(list(statuses), [200], statuses)
         self.assertEqual([it.poll() for it in encoders.values()], [None] * len(encoders))
+
+        # HAProxy drops the puts that still wait in it when ffmpeg exits, which is a known issue.
+        def has_caught_up():
+            before = [self.names(f"{it}/") for it in ENCODERS]
+            fetch("PUT", url + "0/0", b"x")
+            time.sleep(2)
+            return [self.names(f"{it}/") for it in ENCODERS] == before
+
+        for encoder in encoders.values():
+            encoder.send_signal(signal.SIGSTOP)
+            self.addCleanup(encoder.send_signal, signal.SIGCONT)
+        self.wait_until("the fronts have caught up", has_caught_up)
         for name, encoder in encoders.items():
-            frames = re.findall(rb"frame=(\d+)", encoder.communicate(b"q", TIMEOUT_S)[0])[-1]
+            os.write(encoder.stdin.fileno(), b"q")
+            encoder.send_signal(signal.SIGCONT)
+            frames = re.findall(rb"frame=(\d+)", encoder.communicate(None, TIMEOUT_S)[0])[-1]
             self.assertEqual(encoder.returncode, 0)
             self.assert_plays(self.prefix_url(name) + ENCODERS[name][2], int(frames))
 
