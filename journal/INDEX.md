@@ -278,6 +278,7 @@
 - [The early 200 of a long copy hid its failure, and its version id](bugs/early-answer-to-a-copy-misleads.md).
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
 - [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
+- [Behind HAProxy, ffmpeg loses its last puts (open)](bugs/ffmpeg-behind-haproxy-loses-its-last-puts.md).
 - [Over HTTPS, ffmpeg lost segments and exited with 0](bugs/ffmpeg-over-https-loses-segments.md).
 - [A follow was told that its upload was not saved, and it was](bugs/follow-is-aborted-though-its-upload-is-saved.md).
 - [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).
@@ -716,6 +717,7 @@
 ### Testing and measuring
 
 - [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
+- [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
 
 ## Replaced

@@ -40,7 +40,7 @@ A parked upload takes 3,991 to 4,069 of its 4,096 bytes, where `195dfb0a` took 3
 
 ## Tests that a second reader found less strict
 
-| Test | What to restore |
+| Test | What has since been restored |
 |---|---|
 | The simulated operator's `catalog open` for [a new shard](../bugs/simulated-operator-leaves-a-new-shard-waiting.md) | Waive only the awaited nodes whose copies really lack that shard's note. |
 | `maintenance_ends_on_time_though_a_wrong_clock_has_dated_it` | One leader keeps its timer through repeated looks. |

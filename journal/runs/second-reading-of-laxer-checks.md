@@ -33,6 +33,14 @@ busy cores a waiting get's paced timeout was never reached. Three stay laxer, as
 - A live upload whose name has been written may take five more writes to be followed again.
 - Go's tests of timeouts talk to a stand-in for a gateway, on a simulated clock, with the same limits.
 
+Another reader found three more that are laxer in their setting:
+
+- The simulated operator replaces a disk that has planted bad sectors, while it waits for health.
+- The test that any nodes can go puts each object until it is coded, so it would pass needless falls back to copies.
+- The gateway's suite repeats a scrape of metrics that fails.
+
+Nobody else has read the wait for a guess in `p4_h_the_chunk_of_a_refused_put...`, or [the change to the rolling restart](../bugs/ffmpeg-behind-haproxy-loses-its-last-puts.md).
+
 ## The rig's excuses
 
 Its judge had passed six follows that were told of an abort, though their uploads were saved. These excuses have gone:

@@ -15,9 +15,7 @@ ENCODER = """ffmpeg -v error -re -f lavfi -i testsrc=size=160x120:rate=10 -c:v l
 
 def scenario(work):
     farm = Cluster(work, "--s3")
-    url = urllib.parse.urlsplit(
-        farm.must("presign", "kh://media/", "--prefix", "--method=PUT").strip()
-    )
+    url = urllib.parse.urlsplit(farm.presign("kh://media/", "--prefix", "--method=PUT"))
     metrics = str(urllib.parse.urlsplit(farm.nodes("gateway")[0]["metrics"]).port)
     listener = socket.create_server(("127.0.0.1", 0))
     settings = {"LISTEN": f"fd@{listener.fileno()}", "PATH": os.environ["PATH"] + ":/usr/sbin"}
