@@ -700,6 +700,10 @@
 - [The tests passed although a node panicked or aborted](bugs/tests-pass-though-a-node-panics.md).
 - [Two tests of the security suite failed on a busy machine](bugs/two-tests-failed-on-a-busy-machine.md).
 
+### Testing and measuring
+
+- [`make test` can fail in a fresh clone](bugs/make-test-fails-in-a-fresh-clone.md).
+
 ## Runs
 
 - [The audit of live uploads, access logs and mirrors](runs/audit-of-live-uploads-logs-and-mirrors.md).
