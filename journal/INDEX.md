@@ -278,7 +278,7 @@
 - [The early 200 of a long copy hid its failure, and its version id](bugs/early-answer-to-a-copy-misleads.md).
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
 - [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
-- [Behind HAProxy, ffmpeg loses its last puts (open)](bugs/ffmpeg-behind-haproxy-loses-its-last-puts.md).
+- [Behind HAProxy, ffmpeg lost its last puts](bugs/ffmpeg-behind-haproxy-loses-its-last-puts.md).
 - [Over HTTPS, ffmpeg lost segments and exited with 0](bugs/ffmpeg-over-https-loses-segments.md).
 - [A follow was told that its upload was not saved, and it was](bugs/follow-is-aborted-though-its-upload-is-saved.md).
 - [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).

@@ -80,8 +80,7 @@ class Restarts(PrefixCase):
             self.wait_until(f"front {n} is used", lambda: b'method="PUT"' in fetch("GET", url)[1])
 
         fronts = [start_front(n) for n in range(2)]
-        self.spawn("haproxy", "-db", "-q", "-f", ROOT / "deploy/haproxy.cfg", env=settings)
-        self.wait_until("HAProxy listens", lambda: listens(port))
+        self.start_haproxy(port, settings)
         url = self.prefix_url("", "PUT", "--live", f"--endpoint=http://127.0.0.1:{port}")
         camera = "-re -f lavfi -i testsrc=size=160x120:rate=10 -c:v libx264 -tune zerolatency -g 5"
         encoders = {
@@ -116,24 +115,38 @@ class Restarts(PrefixCase):
         statuses = sum(crowd, Counter())
         self.assertEqual(list(statuses), [200], statuses)
         self.assertEqual([it.poll() for it in encoders.values()], [None] * len(encoders))
-
-        # HAProxy drops the puts that still wait in it when ffmpeg exits, which is a known issue.
-        def has_caught_up():
-            before = [self.names(f"{it}/") for it in ENCODERS]
-            fetch("PUT", url + "0/0", b"x")
-            time.sleep(2)
-            return [self.names(f"{it}/") for it in ENCODERS] == before
-
-        for encoder in encoders.values():
-            encoder.send_signal(signal.SIGSTOP)
-            self.addCleanup(encoder.send_signal, signal.SIGCONT)
-        self.wait_until("the fronts have caught up", has_caught_up)
         for name, encoder in encoders.items():
-            os.write(encoder.stdin.fileno(), b"q")
-            encoder.send_signal(signal.SIGCONT)
-            frames = re.findall(rb"frame=(\d+)", encoder.communicate(None, TIMEOUT_S)[0])[-1]
+            frames = re.findall(rb"frame=(\d+)", encoder.communicate(b"q", TIMEOUT_S)[0])[-1]
             self.assertEqual(encoder.returncode, 0)
             self.assert_plays(self.prefix_url(name) + ENCODERS[name][2], int(frames))
+
+    @needs_ffmpeg
+    def test_p1_haproxy_passes_on_the_puts_of_an_encoder_that_has_exited(self):
+        port, metrics = free_port(), free_port()
+        self.use_front("--metrics", f"127.0.0.1:{metrics}")
+        settings = {"LISTEN": f"127.0.0.1:{port}", "PATH": os.environ["PATH"] + ":/usr/sbin"}
+        # The checks go to a front that is never paused.
+        paused = Front()
+        self.addCleanup(paused.stop)
+        address = urllib.parse.urlsplit(paused.endpoint).netloc
+        for n in range(2):
+            settings |= {f"FRONT_{n}": address, f"METRICS_PORT_{n}": str(metrics)}
+        ready = f"http://127.0.0.1:{metrics}/readyz"
+        self.wait_until("it is ready", lambda: fetch("GET", ready)[0] == 200)
+        self.start_haproxy(port, settings)
+        url = self.prefix_url("", "PUT", f"--endpoint=http://127.0.0.1:{port}")
+        film = "-f lavfi -i testsrc=size=160x120:rate=10:duration=3 -c:v libx264 -g 5"
+        kept = {name: it for name, it in ENCODERS.items() if name.endswith("-kept")}
+        paused.process.send_signal(signal.SIGSTOP)
+        for name, (options, target, _) in kept.items():
+            run(*f"ffmpeg -nostdin {film} {options} -method PUT".split(), f"{url}{name}/{target}")
+        paused.process.send_signal(signal.SIGCONT)
+        for name, (_, _, playlist) in kept.items():
+            self.assert_plays(self.prefix_url(name) + playlist, 30)
+
+    def start_haproxy(self, port, settings):
+        self.spawn("haproxy", "-db", "-q", "-f", ROOT / "deploy/haproxy.cfg", env=settings)
+        self.wait_until("HAProxy listens", lambda: listens(port))
 
     def assert_plays(self, playlist, frames):
         # ffmpeg does not wait for its answers.
