@@ -257,10 +257,6 @@
 - [A put that asked to be private was served to strangers](bugs/private-put-is-public.md).
 - [One slow storage node set the speed of large uploads](bugs/slow-storage-node-paces-uploads.md).
 
-### Clients and the S3 front
-
-- [An S3 request of two commits was refused after the first](bugs/refused-after-the-first-commit.md). A key without `manage` saved an unlocked object, and got a `500`.
-
 ### In gateways and the S3 front
 
 - [An abandoned S3 request made a closed bucket public](bugs/abandoned-s3-change-publishes-a-bucket.md).
@@ -575,6 +571,7 @@
 - [Threads that shared a Python writer saved other bytes than they wrote](bugs/python-writer-shared-by-threads.md).
 - [A reader of ranges lost its version while it rested](bugs/reader-of-ranges-loses-its-version.md).
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
+- [An S3 request of two commits was refused after the first](bugs/refused-after-the-first-commit.md). A key without `manage` saved an unlocked object, and got a `500`.
 - [Operators' commands changed things before they were refused](bugs/refused-commands-change-things.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [A repeated `cp` to another cluster failed once its source had changed](bugs/repeated-cp-to-another-cluster-fails.md).
@@ -689,6 +686,7 @@
 
 - [The checker forbade a new key after one that had expired unused](bugs/checker-forbids-a-new-key-after-an-expired-one.md).
 - [The checker passed a put that was wrongly told that its condition failed](bugs/checker-passes-wrong-conditions.md).
+- [`make test` can fail in a fresh clone](bugs/make-test-fails-in-a-fresh-clone.md).
 - [The test of a parked upload's memory failed in one run of six](bugs/parked-upload-test-fails-now-and-then.md).
 - [The simulated operator left a new shard waiting for notes that were gone](bugs/simulated-operator-leaves-a-new-shard-waiting.md).
 - [The simulator took a shard that was added again for the one that had been removed](bugs/simulator-confuses-two-creations-of-a-shard.md).
@@ -699,10 +697,6 @@
 - [The test of lists that nobody reads timed out on a busy machine](bugs/test-of-unread-lists-times-out-under-load.md).
 - [The tests passed although a node panicked or aborted](bugs/tests-pass-though-a-node-panics.md).
 - [Two tests of the security suite failed on a busy machine](bugs/two-tests-failed-on-a-busy-machine.md).
-
-### Testing and measuring
-
-- [`make test` can fail in a fresh clone](bugs/make-test-fails-in-a-fresh-clone.md).
 
 ## Runs
 

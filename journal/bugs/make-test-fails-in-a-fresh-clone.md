@@ -10,4 +10,4 @@
 
 **Test.** None of its own. Every run of CI begins with no `target`.
 
-**Topic:** Testing and measuring.
+**Topic:** In the tests.

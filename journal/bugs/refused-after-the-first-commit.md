@@ -31,4 +31,4 @@ Reading the front for every "was saved, but" found the whole kind:
 A cluster that fails between the two commits still gives a `500` with the object saved, which is what a
 `500` may mean.
 
-**Topic:** Clients and the S3 front. A key without `manage` saved an unlocked object, and got a `500`.
+**Topic:** In the clients and commands. A key without `manage` saved an unlocked object, and got a `500`.
