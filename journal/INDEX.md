@@ -331,6 +331,7 @@
 - [An S3 write ignored a parameter, and a list was returned as a part's bytes](bugs/s3-parameter-is-passed-over.md).
 - [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).
 - [The front saved a version, and then its retention](bugs/s3-retention-is-a-second-commit.md).
+- [An SDK's retry got 500 in place of its first answer, and a bucket could lack its lock](bugs/sdk-retry-gets-500-for-its-first-answer.md).
 - [An SDK's own retry undid a newer write](bugs/sdk-retry-is-applied-twice.md).
 - [One gateway's slow clock made new writes fail](bugs/slow-gateway-clock-refuses-writes.md).
 - [After a restore, clocks decided which writes were refused](bugs/slow-gateway-refuses-writes-after-a-restore.md).

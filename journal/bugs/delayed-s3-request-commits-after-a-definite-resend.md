@@ -18,13 +18,18 @@ not ours. So each way out gives up something else:
 | Refuse both, by keeping the refusal as the key's result | See below. A program that makes its bucket when it meets a 404, and sends the put again, fails with no fault at all. That breaks P3.d and O-17. |
 | Go by the date in the signature | It takes the client's wall clock, and a presigned URL has the same date in every request. Not built. |
 
-**Fix.** It was first left open as too rare for its cure. The first way is now taken, but only in the front, where a call's beginning
-is unknown, and only for a request that may be a repeat. Commands still exit with 3, an SDK's first attempt still gets `NoSuchBucket`,
-and so does a write that cannot outlast its bucket, such as a part. The key works once the bucket has been made.
+**Fix.** It was first left open as too rare for its cure. `3cb3b402` took the first way, in the front only, and independent tests of the clients
+found that a regression: a keyed write to a mistyped bucket got 500 for ever. The second way is now taken. The front's keys say `keeps_refusal`, and the
+root stores a receipt in the commit that notes the refusal. A later request with that key finds it when it asks for the bucket's generation.
+The libraries' keys know when their calls began, and still work once the bucket has been made.
 
-**Cost.** A program that sends a key, and makes its bucket when it meets a 404, now meets a 500 whose message names the bucket's absence.
+**Cost.** A program that sends a key, and makes its bucket when it meets a 404, needs a new key, or gets the 404 again for a day. An SDK makes a new one by itself.
+Each refusal is a row in the root for that day. If a bucket is made within a day of a refusal for its name, each keyed or SDK's write to it reads the root until that
+day is over. A request that is held up for longer than a day counts as new; only a presigned one is still accepted then.
 
-**Tests.** The script demanded the 404, and so cannot pass. `test_only_a_first_attempt_fails_for_certain_for_want_of_its_bucket` in
-`testing/interop/test_sdk_retries.py`, and `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect` in `test_repeats.py`.
+**What is left.** A repeat still gets 500 where no write has reached the cluster: a change of settings, a URL for a prefix, `public-read`, `AES256` or the version `null`.
+
+**Tests.** `test_p2_e_a_missing_bucket_is_the_result_of_every_attempt` in `testing/interop/test_sdk_retries.py`, and
+`test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect` in `test_repeats.py`.
 
 **Topic:** In the clients and commands.

@@ -135,9 +135,11 @@ class Repeats(RawCase):
         self.s3.delete_bucket(Bucket=self.bucket)
         self.assert_error(self.signed(*complete, key), 404, "NoSuchBucket")
         self.assert_error(self.signed("PUT", "/a", b"x"), 404, "NoSuchBucket")
-        self.assert_error(self.signed("PUT", "/a", b"x", key), 500, "InternalError")
+        self.assert_error(self.signed("PUT", "/a", b"x", key), 404, "NoSuchBucket")
         self.s3.create_bucket(Bucket=self.bucket)
-        self.assertEqual(self.signed("PUT", "/a", b"x", key), (200, b""))
+        self.assert_error(self.signed("PUT", "/a", b"x", key), 404, "NoSuchBucket")
+        self.assertEqual(self.names(), [])
+        self.assertEqual(self.signed("PUT", "/a", b"x", {"Idempotency-Key": "new"}), (200, b""))
 
     def test_p3_d_the_retry_of_a_large_put_that_was_damaged_succeeds(self):
         true = noise(100 * MIB)

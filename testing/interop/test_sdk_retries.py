@@ -111,12 +111,11 @@ class SdkRetries(RawCase):
                 with self.subTest(method, change=change):
                     self.put("a", b"source")
                     first, second = (headers | attempt(it, change[0]) for it in (1, 2))
-                    self.assertLess(self.signed(method, target, b"", first)[0], 300)
-                    self.assertLess(self.signed(method, target, b"", second)[0], 300)
+                    answer = self.signed(method, target, b"", first)
+                    self.assertLess(answer[0], 300)
+                    self.assertEqual(self.signed(method, target, b"", second), answer)
                     self.assertLess(self.signed(*change)[0], 300)
-                    self.assert_error(
-                        self.signed(method, target, b"", second), 500, "InternalError"
-                    )
+                    self.assertEqual(self.signed(method, target, b"", second), answer)
 
     def test_p3_a_a_retry_does_not_undo_a_newer_change_of_settings(self):
         at = {"Bucket": self.bucket}
@@ -143,19 +142,34 @@ class SdkRetries(RawCase):
         )
         self.assert_error(self.signed("GET", "?lifecycle"), 404, "NoSuchLifecycleConfiguration")
 
-    def test_only_a_first_attempt_fails_for_certain_for_want_of_its_bucket(self):
+    def test_p2_e_a_missing_bucket_is_the_result_of_every_attempt(self):
         self.bucket += "-later"
         many = b"<Delete><Object><Key>a</Key></Object></Delete>"
-        for request in [
-            ("PUT", "/a", b"x"),
-            ("DELETE", "/a", b""),
-            ("POST", "?delete", many),
-            ("POST", "/a?uploads", b""),
-            ("DELETE", "?cors", b""),
-        ]:
-            with self.subTest(request):
-                self.assert_error(self.signed(*request, attempt(1, "call")), 404, "NoSuchBucket")
-                self.assert_error(self.signed(*request, attempt(2, "call")), 500, "InternalError")
+        requests = [
+            ("PUT", "/a", b"x", {}),
+            ("PUT", "/copy", b"", {"x-amz-copy-source": f"{self.bucket}/a"}),
+            ("DELETE", "/a", b"", {}),
+            ("DELETE", "/a?tagging", b"", {}),
+            ("POST", "?delete", many, {}),
+            ("POST", "/a?uploads", b"", {}),
+        ]
+
+        def assert_refused(number):
+            for call, (*request, headers) in enumerate(requests):
+                for marks in attempt(number, str(call)), {"Idempotency-Key": str(call)}:
+                    with self.subTest(request, marks=marks):
+                        answer = self.signed(*request, headers | marks)
+                        self.assert_error(answer, 404, "NoSuchBucket")
+
+        assert_refused(2)
+        # A change of settings has no key that could keep its refusal.
+        for number, status in (1, 404), (2, 500):
+            self.assertEqual(self.signed("DELETE", "?cors", b"", attempt(number, "c"))[0], status)
+        self.s3.create_bucket(Bucket=self.bucket)
+        self.put("a", b"newer")
+        assert_refused(1)
+        self.assertEqual(self.names(), ["a"])
+        self.assert_holds("a", b"newer")
 
     def test_only_a_retry_is_told_that_a_refusal_leaves_its_outcome_unknown(self):
         self.front = self.front_with_grants("read:*")
@@ -181,11 +195,19 @@ class SdkRetries(RawCase):
                 (self.signed("DELETE", "/lock", b"", marks)[0], self.names()), (204, [])
             )
 
-    def test_the_retry_that_makes_a_locked_bucket_is_not_told_that_it_was_there_before(self):
+    def test_p3_a_the_retry_that_makes_a_locked_or_public_bucket_gets_its_first_answer(self):
         self.bucket += "-locked"
-        for number, status in [(1, 200), (2, 500)]:
-            headers = attempt(number, "call") | {"x-amz-bucket-object-lock-enabled": "true"}
-            self.assertEqual(self.signed("PUT", "", b"", headers)[0], status)
+        at = {"Bucket": self.bucket}
+
+        def make_private():
+            self.assertEqual(len(self.s3.get_bucket_acl(**at)["Grants"]), 2)
+            self.s3.put_bucket_acl(**at, ACL="private")
+
+        options = {"ACL": "public-read", "ObjectLockEnabledForBucket": True}
+        self.retried(self.sdk.create_bucket, "", make_private, **options)
+        self.assertEqual(len(self.s3.get_bucket_acl(**at)["Grants"]), 1)
+        self.assertIn("VersionId", self.put("a"))
+        self.assertIn("ObjectLockConfiguration", self.s3.get_object_lock_configuration(**at))
 
     def test_every_attempt_to_remove_a_locked_version_is_refused(self):
         self.tool("keelhaul", "bucket", "set", f"kh://{self.bucket}", "--keep-old=1d", "--lock")

@@ -83,7 +83,8 @@ impl Doubt {
             Word::Nothing => self.attempts == 0 && key.is_none_or(|key| key.calls() <= 1),
         };
         let error = fault.into_error();
-        if is_definite { error.without_effect() } else { error.in_doubt() }
+        let keeps_refusal = key.is_some_and(|it| it.keeps_refusal);
+        if is_definite { error.without_effect().kept_if(keeps_refusal) } else { error.in_doubt() }
     }
 
     /// An obstacle that can pass, such as a missing part or a full disk, says nothing: an attempt

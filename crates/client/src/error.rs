@@ -19,6 +19,7 @@ pub struct Error {
     over_quota: bool,
     went_back: bool,
     locked: bool,
+    is_kept_refusal: bool,
     reason: String,
     cause: Option<Arc<io::Error>>,
 }
@@ -32,6 +33,7 @@ impl Error {
             over_quota: false,
             went_back: false,
             locked: false,
+            is_kept_refusal: false,
             reason: reason.into(),
             cause: None,
         }
@@ -80,6 +82,15 @@ impl Error {
     /// Whether the bucket that a copy has not found is its source's. That is its key's result.
     pub fn lacks_source_bucket(&self) -> bool {
         self.found_nothing && self.kind == ErrorKind::BucketNotFound
+    }
+
+    /// Whether a missing bucket is the result of a key that is [keeping its refusal](crate::Key::keeping_refusal).
+    pub fn is_kept_refusal(&self) -> bool {
+        self.is_kept_refusal
+    }
+
+    pub(crate) fn kept_if(self, keeps_refusal: bool) -> Self {
+        Self { is_kept_refusal: keeps_refusal && self.kind == ErrorKind::BucketNotFound, ..self }
     }
 
     /// Whether it is a version's lock that forbids a write, and no want of rights. That is its key's result.

@@ -28,6 +28,7 @@ pub struct Key {
     /// Of the catalog that there was when the library made it.
     origin: Option<u64>,
     is_passing: bool,
+    pub(crate) keeps_refusal: bool,
     /// How many calls have had this key or a clone of it, as far as is known.
     calls: Arc<AtomicU64>,
     /// When this call began, by both clocks, since the monotonic one stops while a machine sleeps.
@@ -50,6 +51,7 @@ impl Key {
             generation: None,
             origin: None,
             is_passing: false,
+            keeps_refusal: false,
             calls: Arc::new(1.into()),
             began: None,
         }
@@ -77,6 +79,13 @@ impl Key {
     #[must_use]
     pub fn passing(self) -> Self {
         Self { is_passing: true, ..self }
+    }
+
+    /// The same key, for a proxy, which cannot know when its client began. A missing bucket is then the
+    /// key's result for a day (O-74). Every call with the key must ask for this.
+    #[must_use]
+    pub fn keeping_refusal(self) -> Self {
+        Self { keeps_refusal: true, ..self }
     }
 
     /// The same key, for a write that only gets the key's result, and fails if there is none (O-72).
@@ -107,6 +116,7 @@ impl Key {
             generation: None,
             origin,
             is_passing: false,
+            keeps_refusal: false,
             calls: Arc::default(),
             began: None,
         }
@@ -150,6 +160,7 @@ impl Key {
             generation: self.generation,
             origin: self.origin,
             passing: self.is_passing,
+            keeps_refusal: self.keeps_refusal,
         }
     }
 }

@@ -161,10 +161,21 @@ impl Client {
         bucket: &str,
         options: BucketOptions,
     ) -> Result<BucketInfo> {
-        let BucketOptions { key, feed } = options;
-        let request = |key| {
-            Request::CreateBucket(object::CreateBucket { bucket: bucket.to_owned(), key, feed })
-        };
+        self.create_configured_bucket(bucket, options, false, []).await
+    }
+
+    /// The same, and in one commit gives the bucket these [documents](Self::set_document). With
+    /// `object_lock`, it keeps its versions for ever, and they may have a retention.
+    pub async fn create_configured_bucket(
+        &self,
+        bucket: &str,
+        BucketOptions { key, feed }: BucketOptions,
+        object_lock: bool,
+        documents: impl IntoIterator<Item = (String, Vec<u8>)>,
+    ) -> Result<BucketInfo> {
+        let (bucket, documents) = (bucket.to_owned(), documents.into_iter().collect());
+        let create = object::CreateBucket { bucket, key: None, feed, object_lock, documents };
+        let request = |key| Request::CreateBucket(object::CreateBucket { key, ..create.clone() });
         Operation::write(self, key).call(request, Reply::Answer, |_| None).await
     }
 

@@ -96,11 +96,13 @@ pub(crate) async fn send_page<F: Future<Output = Result<Vec<u8>, Error>>>(
 pub(crate) async fn create_bucket(call: Call<'_>, create: CreateBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &create.bucket, "")?;
     let key = call.key(create.key.as_ref())?;
-    let catalog = call.catalog();
-    Ok(encode(&match create.feed {
-        true => catalog.buckets().create_with_feed(bucket, key).await?,
-        false => catalog.buckets().create(bucket, key).await?,
-    }))
+    let first = settings::first(call, &create)?;
+    let has_settings = first.is_some();
+    let made = call.catalog().buckets().create_with(bucket, key, create.feed, first).await?;
+    if has_settings {
+        settings::put_first_in_force(call, bucket).await?;
+    }
+    Ok(encode(&made))
 }
 
 pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answer {

@@ -11,7 +11,9 @@ use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
 use keelhaul_model::object::configure_bucket::{Change, Document};
-use keelhaul_model::object::{BucketSettings, ConfigureBucket, LifecycleRule, Versioning};
+use keelhaul_model::object::{
+    BucketSettings, ConfigureBucket, CreateBucket, LifecycleRule, Versioning,
+};
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Verb;
 use keelhaul_queue::{Permit, overloaded};
@@ -100,6 +102,38 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         send_settings(call, catalog, bucket).await
     };
     rest.await.map_err(policy::after_commit)
+}
+
+/// The settings that a bucket is to be made with, if any. They take the rights that their change would.
+pub(crate) fn first(
+    call: Call<'_>,
+    create: &CreateBucket,
+) -> Result<Option<Box<BucketSettings>>, Error> {
+    let documents = create.documents.clone().into_iter();
+    let documents = documents.map(|(name, content)| Document { name, content, replaces: None });
+    let lock =
+        Versioning { keep_ms: Versioning::FOREVER, retention_ms: Some(0), ..Versioning::default() };
+    let lock = create.object_lock.then_some(Change::Versioning(lock));
+    let changes = Vec::from_iter(documents.map(Change::Document).chain(lock));
+    if changes.is_empty() {
+        return Ok(None);
+    }
+    authorize(call, &create.bucket, &changes)?;
+    let mut settings = Box::new(BucketSettings { leads_map: true, ..BucketSettings::default() });
+    changes.into_iter().try_for_each(|change| apply(change, &mut settings))?;
+    Ok(Some(settings))
+}
+
+pub(crate) async fn put_first_in_force(
+    call: Call<'_>,
+    bucket: BucketName<'_>,
+) -> Result<(), Error> {
+    let catalog = call.catalog();
+    match tokio::join!(catalog.buckets().finish_pending(bucket), sleep(SETTINGS_LEASE)).0 {
+        // A repeat may come when the bucket has gone.
+        Ok(()) | Err(keelhaul_catalog::Error::BucketNotFound) => Ok(()),
+        Err(error) => Err(policy::after_commit(error.into())),
+    }
 }
 
 async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>) -> Answer {

@@ -29,7 +29,6 @@ use crate::head::{self, FirstPass};
 use crate::intake::{INTAKE, Intake, MAX_DOCUMENT_BYTES};
 use crate::keep_alive::KeepAlive;
 use crate::metrics::Metrics;
-use crate::overwrites::Arrival;
 use crate::prefix_url::{self, PrefixUrl};
 use crate::presign::MAX_PRESIGN_TIME;
 use crate::query::parameters;
@@ -177,8 +176,7 @@ impl Handler {
         url: Option<S3Result<PrefixUrl>>,
         intake: &Arc<Intake>,
     ) -> S3Result<HttpResponse> {
-        let began = request.extensions().get().map_or_else(Instant::now, |it: &Arrival| it.sent_by);
-        let attempt = Attempt::of(request.method(), request.headers(), request.uri(), began.into());
+        let attempt = Attempt::of(request.method(), request.headers(), request.uri());
         if let Some(url) = url.transpose()? {
             self.access.admit(&url, &mut request, &attempt).await?;
         }

@@ -3,13 +3,11 @@
 //! A client can say so with `Idempotency-Key`. AWS's SDKs do unasked: all attempts at one call have
 //! the same `amz-sdk-invocation-id`, and `amz-sdk-request` numbers them.
 
-use std::time::Instant;
-
 use bytes::Bytes;
 use http::{HeaderMap, Method, Uri};
-use keelhaul_client::{Client, CompleteOptions, Error, ErrorKind, Key, MultipartId};
+use keelhaul_client::{Client, CompleteOptions, Error, ErrorKind, Key, MultipartId, ObjectInfo};
 use md5::{Digest, Md5};
-use s3s::{S3Error, S3ErrorCode, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
 use crate::agent::Agent;
 use crate::error::{cause_of, is_unknown};
@@ -24,18 +22,17 @@ pub(crate) struct Attempt {
     pub(crate) is_keyed: bool,
     /// An earlier attempt with this id may have taken effect, or may yet.
     pub(crate) may_be_repeat: bool,
-    began: Instant,
 }
 
 impl Attempt {
-    pub(crate) fn of(method: &Method, headers: &HeaderMap, uri: &Uri, began: Instant) -> Self {
-        let unmarked = Self { id: None, is_keyed: false, may_be_repeat: false, began };
+    pub(crate) fn of(method: &Method, headers: &HeaderMap, uri: &Uri) -> Self {
+        let unmarked = Self { id: None, is_keyed: false, may_be_repeat: false };
         if method.is_safe() {
             return unmarked;
         }
         if let Some(key) = headers.get("idempotency-key") {
             let id = Some(Bytes::copy_from_slice(key.as_bytes()));
-            return Self { id, is_keyed: true, may_be_repeat: true, began };
+            return Self { id, is_keyed: true, may_be_repeat: true };
         }
         let Some(call) = headers::text(headers, "amz-sdk-invocation-id") else { return unmarked };
         if Agent::of(headers).repeats_invocation_ids() {
@@ -68,7 +65,7 @@ impl Attempt {
     }
 
     fn key_with(&self, id: Bytes) -> Key {
-        let key = Key::new(id).begun_at(self.began);
+        let key = Key::new(id).keeping_refusal();
         let key = if self.is_keyed { key } else { key.passing() };
         if self.may_be_repeat { key } else { key.unused() }
     }
@@ -89,14 +86,29 @@ impl Attempt {
         let may_differ = match error.code() {
             AccessDenied => !cause.is_some_and(Error::is_locked),
             InvalidBucketState => true,
-            // A request that no front has read yet cannot be told from a new one (O-74).
-            NoSuchBucket => !cause.is_some_and(Error::lacks_source_bucket),
+            // Only a key's result stops a request that no front has read yet (O-74).
+            NoSuchBucket => {
+                !cause.is_some_and(|it| it.lacks_source_bucket() || it.is_kept_refusal())
+            }
             // Each attempt looks for the version `null` anew.
             NoSuchVersion => cause.is_none(),
             // An SDK's key is that of one call, so it is this call that has a result.
             _ => !self.is_keyed && cause.is_some_and(|it| it.kind() == ErrorKind::KeyReused),
         };
         if may_differ { self.unless_resent(error) } else { error }
+    }
+
+    /// What an earlier attempt at an SDK's call has saved, in place of the `refusal` of this one. They
+    /// may differ, since each looks for the version `null` anew.
+    pub(crate) async fn or_earlier(
+        &self,
+        client: &Client,
+        (bucket, name): (&str, &str),
+        refusal: S3Error,
+    ) -> S3Result<ObjectInfo> {
+        let is_retry = self.may_be_repeat && !self.is_keyed && !is_unknown(&refusal);
+        let Some(key) = self.key().filter(|_| is_retry) else { return Err(refusal) };
+        client.recall(bucket, name, &key).await.ok().flatten().ok_or(refusal)
     }
 
     /// Whether an earlier attempt has given a write of this object its result. The completion of an

@@ -242,7 +242,9 @@ impl Rude {
             "list-multiparts" => {
                 Operation::ListMultiparts(ListMultiparts { bucket, prefix, ..Default::default() })
             }
-            "create-bucket" => Operation::CreateBucket(CreateBucket { bucket, key, feed: false }),
+            "create-bucket" => {
+                Operation::CreateBucket(CreateBucket { bucket, key, ..Default::default() })
+            }
             "delete-bucket" => {
                 Operation::DeleteBucket(DeleteBucket { bucket: "x".repeat(63), key })
             }

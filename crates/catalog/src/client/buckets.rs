@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use keelhaul_model::object::{BucketInfo, BucketPage, List};
+use keelhaul_model::object::{BucketInfo, BucketPage, BucketSettings, List};
 use keelhaul_model::{BucketId, Stamp};
 use parking_lot::RwLock;
 use tokio::time::{Instant, sleep};
@@ -106,7 +106,7 @@ pub struct Buckets<'a> {
 impl Buckets<'_> {
     /// Makes a bucket, or replays the result that `key` had.
     pub async fn create(self, bucket: BucketName<'_>, key: WriteKey) -> Result<BucketInfo> {
-        self.make(bucket, key, false).await
+        self.create_with(bucket, key, false, None).await
     }
 
     /// The same, for a bucket that keeps a [feed](crate::Feeds) of its changes.
@@ -115,17 +115,19 @@ impl Buckets<'_> {
         bucket: BucketName<'_>,
         key: WriteKey,
     ) -> Result<BucketInfo> {
-        self.make(bucket, key, true).await
+        self.create_with(bucket, key, true, None).await
     }
 
-    async fn make(
+    /// The same, with first `settings` that are stored in the same commit.
+    pub async fn create_with(
         self,
         bucket: BucketName<'_>,
         key: WriteKey,
         has_feed: bool,
+        settings: Option<Box<BucketSettings>>,
     ) -> Result<BucketInfo> {
         let name = bucket.tuple();
-        let request = BucketRequest { name: name.clone(), key, has_feed };
+        let request = BucketRequest { name: name.clone(), key, has_feed, settings };
         let (digest, create) = (request.creation(), Action::CreateBucket(request));
         let retry = &mut self.router.retry();
         let receipt = loop {
@@ -158,7 +160,7 @@ impl Buckets<'_> {
     /// Removes an empty bucket, or replays the result that `key` had.
     pub async fn delete(self, bucket: BucketName<'_>, key: WriteKey) -> Result<()> {
         let (name, retry) = (bucket.tuple(), &mut self.router.retry());
-        let request = BucketRequest { name: name.clone(), key, has_feed: false };
+        let request = BucketRequest { name: name.clone(), key, ..BucketRequest::default() };
         let mut begin = BeginBucketDelete { request, examined: None, was_empty: false };
         loop {
             let action = Action::BeginBucketDelete(begin.clone());

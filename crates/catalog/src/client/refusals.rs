@@ -3,6 +3,8 @@
 //! An earlier call with the same key may still be on its way, and would bind to a bucket that is made
 //! later. So the root notes when the key was last refused, and a call that asks for a generation is
 //! also told how long ago that was. It goes on only if it has been running for less.
+//!
+//! A caller that cannot know for how long it has been running has the root keep its refusal instead.
 
 use std::time::Duration;
 
@@ -14,13 +16,16 @@ use tokio::time::Instant;
 use super::buckets::{Buckets, Known};
 use super::router::Destination;
 use crate::format::commands::{Action, NoteRefusal};
-use crate::format::keys::{self, NamePosition};
+use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::Counter;
 use crate::format::replies::Reply;
 use crate::format::{self, clock::Clock};
 use crate::shard::retry::Retry;
 use crate::transport::{Proof, Query};
 use crate::{Error, Result, WriteKey};
+
+/// For so long after a refusal, each write to that bucket whose key keeps refusals asks the root.
+const KEPT_FOR: Duration = Duration::from_hours(24);
 
 /// What the root had of a bucket when it was asked to note a refusal.
 #[derive(PartialEq)]
@@ -55,7 +60,7 @@ impl Buckets<'_> {
     }
 
     /// A time that has surely passed since `key` was last refused, before its bucket got this
-    /// `generation`. It is `None` if the key never was.
+    /// `generation`. It is `None` if the key never was. This fails if the key keeps its refusal.
     pub(super) async fn since_refusal(
         self,
         (known, generation): (&Known, u64),
@@ -68,17 +73,44 @@ impl Buckets<'_> {
             && let Some(cached) = self.cache.get(&known.name)
             && cached.generation == generation
         {
-            return Ok(cached.since_refusal.map(Age::now));
+            let Some(of_any_key) = cached.since_refusal else { return Ok(None) };
+            if key.keeps_refusal {
+                return self
+                    .check_kept(known, position, key, of_any_key, retry)
+                    .await
+                    .map(|()| None);
+            }
+            return Ok(Some(of_any_key.now()));
         }
         let (_, Some(of_any_key)) = self.refresh(&known.name, Proof::Usual, retry).await? else {
             return Ok(None);
         };
+        if key.keeps_refusal {
+            return self.check_kept(known, position, key, of_any_key, retry).await.map(|()| None);
+        }
         let object = keys::owner_at(position.as_bytes())?.name;
         let row = keys::refusal(&known.name, Some((&object, &key.digest())));
         let answer = self.router.maps.root.shard.read(Query::keys([row]), retry).await?;
         let noted = format::decode_value::<Counter>(&answer.values[0])?;
         // A later stamp than the bucket's is that of a write to another, which shares the row.
         Ok(noted.map(|it| age(Stamp(it.value), answer.clock).max(of_any_key.now())))
+    }
+
+    async fn check_kept(
+        self,
+        known: &Known,
+        position: &NamePosition,
+        key: &WriteKey,
+        of_any_key: Age,
+        retry: &mut Retry,
+    ) -> Result<()> {
+        if of_any_key.now() > KEPT_FOR {
+            return Ok(());
+        }
+        let kept = key.of_refusal(&keys::owner_at(position.as_bytes())?.name);
+        let row = Space::BucketReceipt.suffixed(&known.name, &kept.digest());
+        let [receipt] = self.router.maps.root.shard.values([row], retry).await?;
+        receipt.map_or(Ok(()), |_| Err(Error::BucketNotFound))
     }
 }
 

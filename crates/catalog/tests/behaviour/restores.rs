@@ -129,11 +129,8 @@ async fn a_backup_does_not_publish_what_it_read_while_that_was_private() {
 fn made(origin: Option<u64>, lead_ms: i64) -> WriteKey {
     let (id, issued_ms) =
         (rand::random::<[u8; 16]>().into(), now_ms().saturating_add_signed(lead_ms));
-    WriteKey::new(
-        &["encoder"],
-        &IdempotencyKey { passing: false, id, issued_ms, origin, generation: None },
-    )
-    .unwrap()
+    WriteKey::new(&["encoder"], &IdempotencyKey { id, issued_ms, origin, ..Default::default() })
+        .unwrap()
 }
 
 /// To the restore, a gateway that is ahead is the same as its own clocks' all being slow.

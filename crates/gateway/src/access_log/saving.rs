@@ -112,6 +112,7 @@ async fn save(
         issued_ms: id.started_ms,
         generation: None,
         passing: false,
+        keeps_refusal: false,
         origin: Some(gateway.maps.borrow().origin),
     };
     let metadata =

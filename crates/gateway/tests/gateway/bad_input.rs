@@ -122,7 +122,7 @@ async fn a_token_reaches_only_what_it_names() {
         Operation::CreateBucket(CreateBucket {
             bucket: "more".into(),
             key: fresh_key(),
-            feed: false,
+            ..Default::default()
         })
     };
     owner.ask(create()).await.unwrap();

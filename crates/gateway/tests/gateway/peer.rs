@@ -36,7 +36,7 @@ impl Peer {
     }
 
     pub(crate) async fn create_bucket(&self) {
-        let create = CreateBucket { bucket: BUCKET.into(), key: fresh_key(), feed: false };
+        let create = CreateBucket { bucket: BUCKET.into(), key: fresh_key(), ..Default::default() };
         self.ask(Operation::CreateBucket(create)).await.unwrap();
     }
 

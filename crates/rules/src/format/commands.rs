@@ -379,12 +379,17 @@ pub struct BucketRequest {
     /// The bucket is to be made with a feed.
     #[prost(bool, tag = "3")]
     pub has_feed: bool,
+    /// The documents and the pending versioning with which it is to be made.
+    #[prost(message, optional, boxed, tag = "4")]
+    pub settings: Option<Box<keelhaul_model::object::BucketSettings>>,
 }
 
 impl BucketRequest {
     /// What the receipt of a creation has in place of a digest.
     pub fn creation(&self) -> u64 {
-        if self.has_feed { CREATE_BUCKET_WITH_FEED } else { CREATE_BUCKET }
+        let kind = if self.has_feed { CREATE_BUCKET_WITH_FEED } else { CREATE_BUCKET };
+        let settings = self.settings.as_ref().map(|it| it.encode_to_vec());
+        kind | settings.map_or(0, |it| u64::from(keelhaul_model::checksum::crc32c(&it)) << 32)
     }
 }
 

@@ -26,6 +26,9 @@ pub struct WriteKey {
     /// As in [`IdempotencyKey`].
     #[prost(bool, tag = "6")]
     pub passing: bool,
+    /// As in [`IdempotencyKey`].
+    #[prost(bool, tag = "7")]
+    pub keeps_refusal: bool,
 }
 
 impl WriteKey {
@@ -40,13 +43,18 @@ impl WriteKey {
         let digest = digest(identity.chain([&key.id[..], &issued]));
         let mut scoped = Self::from_digest(digest, key.issued_ms);
         (scoped.generation, scoped.origin) = (key.generation, key.origin);
-        scoped.passing = key.passing;
+        (scoped.passing, scoped.keeps_refusal) = (key.passing, key.keeps_refusal);
         Ok(scoped)
     }
 
     /// Another key, so that two operations can share the one that their client gave.
     pub fn derive(self, purpose: &[u8]) -> Self {
         self.with_digest(digest([&self.digest()[..], purpose].into_iter()))
+    }
+
+    /// The key of the root's receipt, if a write of `object` with this one has found no bucket (O-74).
+    pub fn of_refusal(self, object: &str) -> Self {
+        Self { passing: true, ..self.derive(object.as_bytes()) }
     }
 
     pub fn from_digest(digest: u128, issued_ms: u64) -> Self {

@@ -23,7 +23,7 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
     if let Break(reply) = admit(view, request)? {
         return Ok(reply);
     }
-    let BucketRequest { name, key, has_feed } = request;
+    let BucketRequest { name, key, has_feed, settings } = request;
     if view.has(&Space::Bucket.key(name)) {
         return Ok(decide(view, name, key, request.creation(), Outcome::BucketExists));
     }
@@ -47,6 +47,11 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
         Space::Bucket.key(name),
         &Bucket { created_ms: view.sent_ms, has_feed: *has_feed, refused_ms, ..record },
     );
+    if let Some(first) = settings.clone() {
+        let old = view.get::<BucketSettings>(&Space::Settings.key(name))?.unwrap_or_default();
+        let (revision, revoked_urls) = (old.revision.saturating_add(1), old.revoked_urls);
+        view.put(Space::Settings.key(name), &BucketSettings { revision, revoked_urls, ..*first });
+    }
     Ok(decide(view, name, key, request.creation(), Outcome::Done))
 }
 
@@ -75,6 +80,10 @@ pub(super) fn note_refusal(view: &mut View<'_>, note: &NoteRefusal) -> Result<Re
     let NoteRefusal { bucket, object, key } = note;
     if view.has(&Space::Bucket.key(bucket)) {
         return Ok(Reply::DECLINED);
+    }
+    if key.keeps_refusal {
+        view.need_room()?;
+        decide(view, bucket, &key.of_refusal(object), DELETE_BUCKET, Outcome::BucketNotFound);
     }
     let Stamp(value) = view.stamp_ms();
     for row in [keys::refusal(bucket, None), keys::refusal(bucket, Some((object, &key.digest())))] {

@@ -1,7 +1,6 @@
 //! Buckets.
 
-use keelhaul_client::{BucketOptions, ErrorKind, ListOptions, Versioning};
-use keelhaul_node::token::Verb;
+use keelhaul_client::{BucketOptions, ErrorKind, ListOptions};
 use s3s::dto::{
     Bucket, CreateBucketInput, CreateBucketOutput, DeleteBucketInput, DeleteBucketOutput,
     HeadBucketInput, HeadBucketOutput, ListBucketsInput, ListBucketsOutput,
@@ -25,36 +24,9 @@ pub(super) async fn create_bucket(
     }
     let is_public = acl.is_some_and(|it| it.as_str() == PUBLIC_READ);
     let has_lock = object_lock_enabled_for_bucket == Some(true);
-    // A repeat could publish a bucket that has since been made private, or lock a later one.
-    if (is_public || has_lock) && caller.attempt.is_keyed {
-        return Err(s3_error!(NotImplemented, "A bucket's ACL or lock takes no Idempotency-Key."));
-    }
-    if is_public {
-        caller.account.require(&[Verb::Read, Verb::List], &bucket, "")?;
-    }
-    if has_lock {
-        caller.account.require(&[Verb::Delete], &bucket, "")?;
-    }
-    let key = caller.attempt.key().filter(|_| !is_public && !has_lock);
-    let (has_key, options) = (key.is_some(), BucketOptions { key, feed: false });
-    let made = caller.client.create_bucket_with(&bucket, options).await.map_err(to_s3);
-    made.map_err(|error| if has_key { error } else { caller.attempt.unless_resent(error) })?;
-    // From here on, any 4xx would say that nothing had happened.
-    if has_lock {
-        let enable = |it: &mut Versioning| {
-            it.keep_ms = Versioning::FOREVER;
-            it.retention_ms.get_or_insert(0);
-        };
-        let locked = caller.client.set_versioning(&bucket, enable).await;
-        locked.map_err(|it| {
-            s3_error!(InternalError, "The bucket was made, but not its lock: {it}")
-        })?;
-    }
-    if is_public {
-        let published = caller.client.set_document(&bucket, ACL, PUBLIC_READ.into()).await;
-        published
-            .map_err(|it| s3_error!(InternalError, "The bucket was made, but not its ACL: {it}"))?;
-    }
+    let acl = is_public.then(|| (ACL.into(), PUBLIC_READ.into()));
+    let options = BucketOptions { key: caller.attempt.key(), feed: false };
+    caller.client.create_configured_bucket(&bucket, options, has_lock, acl).await.map_err(to_s3)?;
     Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })
 }
 

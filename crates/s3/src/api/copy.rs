@@ -69,16 +69,25 @@ pub(super) async fn copy_object(
     caller: &Caller,
     request: S3Request<CopyObjectInput>,
 ) -> S3Result<CopyObjectOutput> {
+    let to = (&*request.input.bucket, &*request.input.key);
+    let copy = match make_copy(caller, &request).await {
+        Ok(copy) => copy,
+        Err(error) => caller.attempt.or_earlier(&caller.client, to, error).await?,
+    };
+    Ok(copied(&request.headers, &copy))
+}
+
+async fn make_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3Result<ObjectInfo> {
     let input = &request.input;
     let metadata = match replaces(input.metadata_directive.as_ref().map(|it| it.as_str()))? {
-        true => Some(metadata_in(&request, &input.metadata)?),
+        true => Some(metadata_in(request, &input.metadata)?),
         false => None,
     };
     let tags = match replaces(input.tagging_directive.as_ref().map(|it| it.as_str()))? {
         true => Some(Tags::from_headers(&request.headers)?),
         false => None,
     };
-    let retention = retention::asked(caller, (&input.bucket, &input.key), &request).await?;
+    let retention = retention::asked(caller, (&input.bucket, &input.key), request).await?;
     let condition = conditions::for_write(&request.headers)?;
     let (from, to) =
         (Original::new(caller, &request.headers).await?, (&*input.bucket, &*input.key));
@@ -107,7 +116,7 @@ pub(super) async fn copy_object(
         ..CopyOptions::default()
     };
     for _ in 0..ROUNDS {
-        let key = check_acl_unless_replayed(caller, to, &request).await?;
+        let key = check_acl_unless_replayed(caller, to, request).await?;
         let options = examine(
             caller,
             &from,
@@ -120,12 +129,7 @@ pub(super) async fn copy_object(
             Err(error)
                 if error.cause_kind() == ErrorKind::SourceChanged
                     && (caller.attempt.may_be_repeat || !error.is_outcome_unknown()) => {}
-            copy => {
-                return Ok(copied(
-                    &from,
-                    &from.target().explain(caller, copy).await.map_err(unless_marker)?,
-                ));
-            }
+            copy => return from.target().explain(caller, copy).await.map_err(unless_marker),
         }
     }
     Err(s3_error!(ServiceUnavailable, "The source keeps changing."))
@@ -274,7 +278,9 @@ fn is_missing(code: &S3ErrorCode) -> bool {
     matches!(code, S3ErrorCode::NoSuchKey | S3ErrorCode::NoSuchBucket | S3ErrorCode::NoSuchVersion)
 }
 
-fn copied(from: &Original, copy: &ObjectInfo) -> CopyObjectOutput {
+fn copied(headers: &HeaderMap, copy: &ObjectInfo) -> CopyObjectOutput {
+    let source = headers::copy_source(headers);
+    let names_version = matches!(source, Some(CopySource::Bucket { version_id: Some(_), .. }));
     let checksum = checksum_of(copy);
     let result = CopyObjectResult {
         e_tag: Some(etag::of(copy)),
@@ -286,7 +292,7 @@ fn copied(from: &Original, copy: &ObjectInfo) -> CopyObjectOutput {
     CopyObjectOutput {
         copy_object_result,
         copy_source_version_id: match copy.copied_from {
-            0 => from.version_id.map(|_| version_id::NULL.into()),
+            0 => names_version.then(|| version_id::NULL.into()),
             id => Some(id.to_string()),
         },
         version_id: version_id::of(copy),

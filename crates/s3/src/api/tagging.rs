@@ -13,7 +13,7 @@ use s3s::{S3ErrorCode, S3Request, S3Result};
 use super::caller::Caller;
 use super::copy::purpose;
 use super::settings::{document, not_set, set_document};
-use super::version_id::Target;
+use super::version_id::{NULL, Target};
 use crate::settings::{TAGS, from_xml, to_xml};
 use crate::tags::{ATTRIBUTE, MAX_BUCKET_TAGS, MAX_OBJECT_TAGS, Tags};
 
@@ -34,8 +34,8 @@ pub(super) async fn put_object_tagging(
 ) -> S3Result<PutObjectTaggingOutput> {
     let PutObjectTaggingInput { bucket, key, version_id, tagging, .. } = request.input;
     let tags = Tags::new(tagging.tag_set, MAX_OBJECT_TAGS)?;
-    let target = Target::find(caller, (&bucket, &key), version_id.as_deref()).await?;
-    Ok(PutObjectTaggingOutput { version_id: set_tags(caller, target, tags).await? })
+    let version_id = tag(caller, (&bucket, &key), version_id.as_deref(), tags).await?;
+    Ok(PutObjectTaggingOutput { version_id })
 }
 
 pub(super) async fn delete_object_tagging(
@@ -43,11 +43,26 @@ pub(super) async fn delete_object_tagging(
     request: S3Request<DeleteObjectTaggingInput>,
 ) -> S3Result<DeleteObjectTaggingOutput> {
     let DeleteObjectTaggingInput { bucket, key, version_id, .. } = &request.input;
-    let target = Target::find(caller, (bucket, key), version_id.as_deref()).await?;
-    Ok(DeleteObjectTaggingOutput { version_id: set_tags(caller, target, Tags::default()).await? })
+    let version_id = tag(caller, (bucket, key), version_id.as_deref(), Tags::default()).await?;
+    Ok(DeleteObjectTaggingOutput { version_id })
 }
 
 /// The version keeps its time, its ETag and its id, which is returned.
+async fn tag(
+    caller: &Caller,
+    at: (&str, &str),
+    id: Option<&str>,
+    tags: Tags,
+) -> S3Result<Option<String>> {
+    let tagged = async { set_tags(caller, Target::find(caller, at, id).await?, tags).await };
+    match tagged.await {
+        Err(error) if id == Some(NULL) => {
+            caller.attempt.or_earlier(&caller.client, at, error).await.map(|_| Some(NULL.into()))
+        }
+        tagged => tagged,
+    }
+}
+
 async fn set_tags(caller: &Caller, target: Target<'_>, tags: Tags) -> S3Result<Option<String>> {
     let (key, version_id) = (caller.attempt.key(), target.id);
     let mut options = SetOptions { key, version_id, in_place: true, ..SetOptions::default() };
