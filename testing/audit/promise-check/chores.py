@@ -181,7 +181,7 @@ async def upload_a_file_that_is_edited(load):
         if saved := await shelf.read("film"):
             first, last = int.from_bytes(saved[:8]), int.from_bytes(saved[-8:])
             load.claim(
-                [2, 115 if load.by == "command" else 119],
+                [2, 383, 115 if load.by == "command" else 119],
                 first - last in (0, 1),
                 f"the {load.by} client saved a state that its file never had: counts {first} and "
                 f"{last}, in {folder}, through a mapping: {through_a_mapping}",

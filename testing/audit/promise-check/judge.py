@@ -736,6 +736,10 @@ class Judge:
                     f"a gateway's real memory is over its budget: {line}",
                     line,
                 )
+                used = line["granted"] + line["overhead"] + line["cached"]
+                self.check(
+                    [278], used <= line["limit"], f"a cache is over the budget: {line}", line
+                )
                 is_within = line["cached"] <= line["limit"] / 2
                 self.check([179], is_within, f"a cache has over half the budget: {line}", line)
         # The project's own clients, when they were given time, and one node or machine at most was in trouble.
@@ -802,6 +806,7 @@ class Judge:
             "owner": "sole owners",
             "live": "live",
             "asked": "logged",
+            "story": "stories",
         }.items():
             if calls := [it for it in lines[kind] if "code" in it]:
                 codes = dict(collections.Counter(it["code"] for it in calls).most_common(12))

@@ -28,6 +28,7 @@ import live
 import mirrors
 import owners
 import sdk_retries
+import telling
 import versions
 from clients import S3, Command, Native
 from libraries import Go, Python
@@ -40,7 +41,7 @@ CLIENTS = {"s3": S3, "command": Command, "python": Python, "go": Go}
 KEEPS_VERSIONS = 0  # Its waiting tasks would crowd out the calls of the command or of Go.
 IS_LOGGED, HAS_MIRRORS = 7, 8
 ERRANDS = {  # By the number of the process.
-    1: [errands.copy_by_version],
+    1: [errands.copy_by_version, *[telling.tell_the_next] * 3],
     2: [
         errands.use_a_site,
         errands.use_a_site,

@@ -73,7 +73,7 @@ async def rest_through_restarts(nemesis: Any, role: str) -> None:
     for what, upload, follower, task in followers:
         code = await task
         nemesis.claim(
-            [173], (code, bytes(follower.data)) == ("OK", upload.data), f"{what} got {code}"
+            [173, 261], (code, bytes(follower.data)) == ("OK", upload.data), f"{what} got {code}"
         )
 
 
@@ -187,16 +187,20 @@ def every_kind_of_s3_request_is_logged(nemesis: Any) -> None:
 
 @apart(182, 185)
 async def log_that_cannot_be_saved(nemesis: Any) -> None:
-    """Its bucket is at its quota until the buffer has overflowed. Records and gaps must add up."""
+    """Its bucket is gone until the buffer has overflowed. Records and gaps must add up."""
     start_a_log(farm := nemesis.farm)
-    quota, count = ["admin", "quota", "default", "--bucket=audit"], 6000
-    shell(*farm.command(*quota, "--space=0"))
+    count = 6000
     await asyncio.sleep(3)
+    shell(*farm.command("rm", "-r", "kh://audit"))
+    shell(*farm.command("rb", "kh://audit"))
     link = await Native(nemesis.scene).link({})
     request = {1: "films", 2: "n" * 900}
     codes = {await code_of(link.call("head", request), 1) for _ in range(count)}
     nemesis.claim([185], codes == {"NotFound"}, f"beside a full log, heads got {codes}")
-    shell(*farm.command(*quota))
+    metrics = [it.metrics() for it in farm.all("gateway")]
+    for name in ("access_log_failed_saves_total", "access_log_dropped_records_total"):
+        nemesis.claim([314], any(it.get(name) for it in metrics), f"{name} has not risen")
+    shell(*farm.command("mb", "kh://audit"))
     await asyncio.sleep(6)
     log = [
         json.loads(it) for it in shell(*farm.command("log", "kh://films", "--json")).splitlines()
@@ -204,7 +208,7 @@ async def log_that_cannot_be_saved(nemesis: Any) -> None:
     kept = sum(it["operation"] == "head" for it in log)
     dropped = sum(it.get("records", 0) for it in log)
     what = f"of {count} requests, {kept} are logged and {dropped} were dropped"
-    nemesis.claim([182], dropped and kept + dropped == count, what)
+    nemesis.claim([182, 311], dropped and kept + dropped == count, what)
 
 
 @apart(187, 190)
@@ -228,10 +232,12 @@ def mirror_a_folder_in_parts(nemesis: Any) -> None:
             )
         for name in names:
             east, west = describe(f"east/in/{name}"), describe(f"west/out/{name}")
-            nemesis.claim([187, 190], east == west, f"{name} is {east}, and its copy {west}")
+            nemesis.claim(
+                [187, 190, 284, 287], east == west, f"{name} is {east}, and its copy {west}"
+            )
         listed = shell(*farm.command("ls", "-r", "kh://west"))
         is_apart = "outside" in listed and "inland" not in listed
-        nemesis.claim([187], is_apart, f"the mirror has left its folder: {listed}")
+        nemesis.claim([187, 287], is_apart, f"the mirror has left its folder: {listed}")
 
     shell(*farm.command("mb", "kh://east", "--feed"))
     shell(*farm.command("mb", "kh://west"))

@@ -38,6 +38,7 @@ OPERATIONS = {
     "abort": 22,
     "list_usage": 60,
     "configure": 70,
+    "unknown": 999,
 }
 CODES = {
     0x101: "Busy",
