@@ -1,6 +1,7 @@
 """Topologies, bundles, profiles and a cluster on one machine. None of these uses the rig's own nodes."""
 
 import contextlib
+import copy
 import json
 import os
 import subprocess
@@ -9,6 +10,8 @@ from typing import Any
 from farm import inline
 from teller import Teller
 from telling import story
+
+from stories.mirroring import second_site
 
 
 def plainly(it: Teller, *arguments: object, **variables: str) -> tuple[int, str]:
@@ -106,3 +109,24 @@ def choose_a_cluster(it: Teller) -> None:
         it.expect([410, 429], f"{options} {[*variables]}", names, [holder.bucket])
     plainly(it, *again, "-f")
     it.expect([429], "with -f it is", holders[0].bucket in plainly(it, "ls")[1])
+
+
+@story(348, needs_quiet=True)
+def upgrade_a_single_server(it: Teller) -> None:
+    """It is told only if `KEELHAUL_PREVIOUS` names the program of ef32bf44."""
+    if not (previous := os.environ.get("KEELHAUL_PREVIOUS")):
+        return
+    it.config, data = it.folder / "server/client.toml", os.urandom(500_000).hex()
+    (old := copy.copy(it)).scene = it.scene | {"program": previous}
+    keyed = "cp", "-", it.url("a"), "--idempotency-key=once", "--json"
+    with second_site(old, "server"):
+        first = old.run(*keyed, data=b"first")
+        saved = json.loads(old.run("cp", "-", it.url("a"), "--json", data=data.encode()))
+    with second_site(it.elsewhere(), "server"):
+        repeat = json.loads(it.run(*keyed, data=b"first"))
+        it.expect([145, 348], "a receipt", repeat["version"], json.loads(first)["version"])
+        found = it.versions("a"), it.run("cat", it.url("a")) == data
+        it.expect([145, 348], "an object", found, ([saved["version"]], True))
+        usage = it.lines("quota")[-1]
+        it.expect([351], f"{usage} counts, or is right", usage["counting"] or usage["objects"] == 1)
+    it.expect([348], "the older program", plainly(old, "serve", it.folder / "server")[0], 1)

@@ -5,7 +5,7 @@ import shutil
 import subprocess
 from typing import Any
 
-from farm import shell
+from farm import DEAD_AFTER_S, shell, until
 from teller import Teller
 from telling import story_apart
 
@@ -72,3 +72,20 @@ def start_on_the_wrong_disks(it: Teller, nemesis: Any) -> None:
         member.earlier_life.rename(member.data)
     nemesis.heal()
     it.expect([445], "with its folders back", it.get("a"), b"bytes")
+
+
+@story_apart(436)
+def remove_the_last_copies(it: Teller, nemesis: Any) -> None:
+    farm, old = nemesis.farm, nemesis.farm.all("storage")
+    it.make().put("only-there", b"bytes")
+    for node in old:
+        node.kill()
+    farm.add({f"storage-{100 + node.machine}": node.machine for node in old})
+    farm.generate(without=old)
+    with it.running("admin", "apply", farm.dir) as process:
+        has_succeeded = until(lambda: process.poll() == 0, DEAD_AFTER_S + 15)
+    it.expect([97, 436], "an apply that would lose an object succeeds", has_succeeded, False)
+    nemesis.heal()
+    it.exits([436], 0, "admin", "apply", farm.dir)
+    farm.retire(old)
+    it.expect([436], "after its repeat, and without the old disks", it.get("only-there"), b"bytes")

@@ -1,5 +1,6 @@
 """Which upload a follower gets, and how its follow ends."""
 
+import asyncio
 import contextlib
 import http.client
 import os
@@ -9,8 +10,10 @@ import urllib.parse
 from collections.abc import Iterator
 from typing import Any
 
+from probes import code_of
 from teller import Teller
 from telling import story
+from wire import Fixed, crc64, new_key
 
 
 @contextlib.contextmanager
@@ -107,3 +110,32 @@ def follow_over_http(it: Teller) -> None:
         with contextlib.suppress(ConnectionError, http.client.IncompleteRead):
             rest = revoked.read(1)
         it.expect([270], "what a revoked follow gets", rest, None)
+
+
+@story(264, needs_quiet=True)
+def write_live_over_http(it: Teller) -> None:
+    url = it.make().presign("", "--prefix", "--live", "--method=PUT")
+
+    def chunks(name: str, right: bytes) -> Iterator[bytes]:
+        yield b"first"
+        with it.running("cat", "--follow", "--wait=3s", it.url(name)) as follower:
+            it.expect([264], f"what a follower has of half of {name}", heard(follower), right)
+        yield b"last"
+
+    for name, right in {"1.ts": b"first", "index.m3u8": b""}.items():
+        it.fetch("PUT", url + name, chunks(name, right))
+        it.expect([264], "what is saved", it.get(name), b"firstlast")
+
+
+@story(259, needs_quiet=True)
+def differ_from_a_preview(it: Teller) -> None:
+    request = {1: it.make().bucket, 2: "a", 3: new_key(), 7: Fixed(0), 10: Fixed(1)}
+
+    async def put() -> None:
+        async with it.link() as link, link.open("put", request) as stream:
+            await stream.send(b"seen", 2**64 - 1, 0, 4)
+            await stream.send(b"other", 0, 0, 5)
+            stream.end({1: 5, 2: Fixed(crc64(b"other"))})
+            await stream.answer()
+
+    it.expect([259], "its end", (asyncio.run(code_of(put())), it.get("a")), ("Invalid", "NotFound"))

@@ -96,3 +96,16 @@ def one_object_by_two_protocols(it: Teller) -> None:
     part = f"<Part><PartNumber>1</PartNumber><ETag>{S3.field(copied, 'ETag')}</ETag></Part>"
     answer = it.s3("POST", upload, f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>")
     it.expect([370], "parts of a changed object", (answer.status, it.get("a")), (409, b"newer"))
+
+
+@story(376)
+def past_the_limits_of_a_front(it: Teller) -> None:
+    it.make().put("a", b"a")
+    for count, is_taken in {240: True, 260: False}.items():
+        status = it.s3("GET", "a", b"", **{f"x_{number}": "x" for number in range(count)}).status
+        it.expect([376], f"{count} headers are taken", status == 200, is_taken)
+    for size, is_taken in {6000: True, 8000: False}.items():
+        rule = f"<AllowedOrigin>{'x' * size}</AllowedOrigin><AllowedMethod>GET</AllowedMethod>"
+        xml = f"<CORSConfiguration><CORSRule>{rule}</CORSRule></CORSConfiguration>"
+        status = it.s3("PUT", "?cors", xml).status
+        it.expect([376], f"a setting of {size} bytes is taken", status == 200, is_taken)

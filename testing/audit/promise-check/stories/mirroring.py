@@ -11,6 +11,8 @@ from farm import until
 from teller import Teller
 from telling import story
 
+from stories.commands import write_files
+
 
 @contextlib.contextmanager
 def second_site(it: Teller, name: str) -> Iterator[Teller]:
@@ -21,7 +23,8 @@ def second_site(it: Teller, name: str) -> Iterator[Teller]:
     with subprocess.Popen(command, stdout=pipe, stderr=pipe) as server:
         try:
             until(site.config.exists, 30)
-            yield site.make("--feed")
+            site.run("mb", site.url(), "--feed")
+            yield site
         finally:
             server.kill()
 
@@ -112,3 +115,19 @@ def move_to_a_second_site_and_back(it: Teller) -> None:
     it.expect([300], "after a mirror back", found, (b"third cut", b"second cut", [same]))
     west.config = west.configured(gateways=["127.0.0.1:1"], timeout="2s")
     it.exits([291], 1, *mirror(it, west, "--once"))
+
+
+@story(286, needs_quiet=True)
+def a_mirror_wakes_after_deletes(it: Teller) -> None:
+    dest = it.make("--feed").elsewhere().make()
+    it.put("stays", b"")
+    with it.running(*mirror(it, dest, "--delete")) as sleeper:
+        it.soon([187], "the first copy", dest.names, ["stays"], 30)
+        write_files(it.folder / "in", {str(number): "x" * 99_000 for number in range(100)})
+        it.run("cp", "-r", it.folder / "in", it.url("in"))
+        sleeper.send_signal(signal.SIGSTOP)
+        it.run("rm", "-r", it.url("in"))
+        it.run(*mirror(it, dest, "--once", "--delete"))
+        sleeper.send_signal(signal.SIGCONT)
+        seen = {name for _ in range(30) for name in dest.names()}
+    it.expect([188, 286], "the names that are seen once it has woken", seen, {"stays"})

@@ -181,3 +181,13 @@ def limit_a_tenant(it: Teller) -> None:
         asyncio.run(crowd()),
         ["BucketNotFound"] * 2 + ["Busy"],
     )
+
+
+@story(450, needs_quiet=True)
+def look_at_the_status_page(it: Teller) -> None:
+    with it.running("status-page") as page:
+        home, secret = page.stdout.readline().decode().split()[-1].split("#")
+        for key in (secret, secret[:-1], ""):
+            answer = it.fetch("GET", f"{home}overview.json", authorization=f"Bearer {key}")
+            found = answer.status == 200, it.token.encode() in answer.data
+            it.expect([450], "the figures, and the token in them", found, (key == secret, False))

@@ -1,7 +1,10 @@
 """What a backup, a recovery and a restore keep, and what they refuse."""
 
+import contextlib
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -89,3 +92,25 @@ def restore_and_undo_that(it: Teller, nemesis: Any) -> None:
     resume_collection(nemesis)
     objects = it.get("early"), it.get("lost"), it.get("late") == late
     it.expect([336, 343], "after the restore is undone", objects, (b"early", b"newer", True))
+
+
+@story_apart(335)
+def back_up_while_versions_change(it: Teller, nemesis: Any) -> None:
+    """Each lasting version is current and kept by turns, and so moves between two keys."""
+    it.make("--keep-old=1d")
+    lasting, is_done = {name: it.put(name, b"lasting") for name in "abcdefgh"}, threading.Event()
+
+    def churn(name: str) -> None:
+        while not is_done.is_set():
+            it.must("remove_version", name, {4: it.put(name, b"")})
+
+    with ThreadPoolExecutor(len(lasting)) as threads, contextlib.ExitStack() as stack:
+        stack.callback(is_done.set)
+        churning = threads.map(churn, lasting)
+        time.sleep(1)
+        succeeds(nemesis.farm, "catalog", "backup", it.folder / "backup")
+    list(churning)
+    recover(nemesis, "--backup", it.folder / "backup")
+    listed = [line["name"] for line in it.lines("ls", "--versions", it.url()) if line["size"]]
+    it.expect([335], "the lasting versions", listed, [*lasting])
+    it.expect([335], "their bytes", {it.get(*pair) for pair in lasting.items()}, {b"lasting"})

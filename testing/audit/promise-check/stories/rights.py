@@ -1,5 +1,6 @@
 """What each verb of a token allows, and that nothing less will do."""
 
+from errands import Dropped
 from teller import Teller
 from telling import story
 from wire import new_key
@@ -27,7 +28,8 @@ def rights_to_versions(it: Teller) -> None:
     takes(it, 212, "list", "ls", "--versions", it.url())
     takes(it, 212, "read", "cat", it.url("a"), old)
     takes(it, 228, "read,write", "set", it.url("a"), "--attribute=a=b")
-    takes(it, 228, "list,read,write", "undo", it.url("a"), old)
+    if it.is_quiet:  # Under faults, the thief's story judges an undo.
+        takes(it, 228, "list,read,write", "undo", it.url("a"), old)
     takes(it, 212, "delete,manage", "rm", it.url("a"), old)
     takes(it, 212, "delete,manage", "bucket", "set", it.url(), "--keep-old=1h")
 
@@ -49,7 +51,10 @@ def a_thief_does_nothing_for_good(it: Teller) -> None:
         it.expect([213, 232], f"the edit {edit} in place", code, "Invalid")
     thief.put("a", b"junk")
     thief.must("delete", "a")
-    it.run("undo", it.url("a"), f"--version={version}")
+    code, _, said = it.command("undo", it.url("a"), f"--version={version}")
+    it.expect([225], "an undo says that a name at rest has changed", code == 4, False)
+    if code:
+        raise Dropped(said)
     found = it.get("a"), it.metadata("a")
     it.expect([213], "what is put back", found, (b"master", ("video/master", {})))
 
