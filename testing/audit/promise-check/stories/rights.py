@@ -51,9 +51,9 @@ def a_thief_does_nothing_for_good(it: Teller) -> None:
         it.expect([213, 232], f"the edit {edit} in place", code, "Invalid")
     thief.put("a", b"junk")
     thief.must("delete", "a")
-    code, _, said = it.command("undo", it.url("a"), f"--version={version}")
-    it.expect([225], "an undo says that a name at rest has changed", code == 4, False)
-    if code:
+    status, _, said = it.command("undo", it.url("a"), f"--version={version}")
+    it.expect([225], "an undo says that a name at rest has changed", status == 4, False)
+    if status:
         raise Dropped(said)
     found = it.get("a"), it.metadata("a")
     it.expect([213], "what is put back", found, (b"master", ("video/master", {})))
