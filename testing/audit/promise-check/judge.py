@@ -710,7 +710,12 @@ class Judge:
                 self.check([76], slow <= len(times) / 100, what, fault)
 
     def judge_the_rest(self):
+        full = [it for it in self.faults if 102 in it["promises"]]
         for line in self.lines["claim"]:
+            if line.get("found_no_room") and any(
+                it["start"] < line["end"] < it["end"] for it in full
+            ):
+                continue
             if "start" not in line or not self.is_unpromised(line, line["via"]):
                 kind = re.sub(r"\d[\d.]*|\[.*?\]|'.*?'", "_", line["what"])[:110].replace(
                     ": ", ", "

@@ -566,6 +566,7 @@ class Load:
                 [promise],
                 code == right,
                 f"step {step} in the life of a bucket, {op}, got {code} and not {right}",
+                found_no_room=code == "StorageFull",
             )
             if code != right:
                 return
