@@ -420,7 +420,7 @@
 - [A range move took a catalog member past its budget](bugs/range-move-outgrows-a-members-budget.md).
 - [A recovery's plan said that a new shard may lack confirmed writes](bugs/recover-doubts-a-shard-that-is-new.md).
 - [`recover` mistook former members for present ones](bugs/recover-mistakes-former-members.md).
-- [A recovery that loses an overwrite leaves neither version](bugs/recovery-leaves-neither-version.md).
+- [A recovery that loses an overwrite left neither version](bugs/recovery-leaves-neither-version.md).
 - [A restore forgot nodes that still drained, and a recovery waited for abandoned ones](bugs/recovery-mistakes-which-storage-nodes-count.md).
 - [A member whose store took half of its disk could not come back](bugs/refill-needs-room-for-two-stores.md).
 - [Under steady load a refill never ended](bugs/refill-never-ends-under-load.md).

@@ -1,21 +1,33 @@
-# A recovery that loses an overwrite leaves neither version
+# A recovery that loses an overwrite left neither version
 
-**Status:** open. No recovery can mend it from what today's disks hold. A change of the storage format could, and has not been built.
+**Found by** an independent test of admitted limits.
 
-**How it showed.** An independent test of admitted limits put all members of a shard back on old disks, more than `grace` after an
-overwrite. The old record came back without its bytes, though the newer bytes were on the storage nodes under that name.
+**How it showed.** All members of a shard were put back on old disks, more than `grace` after an overwrite. The old record came
+back without its bytes, though the newer bytes were on the storage nodes under that name. A restore of a backup did the same.
 
 **Cause.** Only the shard knew which upload had been committed, and with what metadata.
 
-**What was tried.** The plan was to give each lost record the newest orphaned chunks of its name. A trial on a real cluster
-overwrote `a`, deleted `b`, sent `b` a put whose condition was false, and then rolled the members back. After the recovery both
-names were listed as lost, and each had one newer orphan, on three nodes. A seal has only its chunk, its owner and an epoch, and
-notes keep only the last two entries. So any rule that gives `a` its confirmed bytes publishes the refused ones of `b`. Nor does
-a chunk say whether it was its upload's last, or which part it belongs to.
+**Fix.** Before the keeper frees a replaced version, it gives two storage nodes a *succession*: the name's present, confirmed record,
+and a fingerprint of each layout that is to go. The load of a salvage or a backup replaces each object whose layout is among those.
 
-**What would work.** Before the keeper frees a replaced version, it would store the successor's record on storage nodes, where a
-salvage would find it. That is a new kind of chunk for the sweep, the audit and repair, and a write for each overwrite.
+| Option | |
+|---|---|
+| Give each lost record the newest orphaned chunks of its name | Tried on a real cluster. A seal does not say whether its put was refused, so this publishes refused bytes. |
+| Store the record as a chunk that lives as long as its version | Repair would keep it for good. But each overwritten object would take two entries of every index, and the sweep, the audit and the counts of chunks would need a new kind. |
+| Keep the latest record of each name on the nodes | It needs compaction, and a write for every delete, or dead names pile up. |
+| **A log on each node, whose oldest file goes** | Chosen. Nothing reads it until a recovery. |
 
-**Test.** `testing/known-bugs/guarantees/recovery-leaves-neither-version.py`.
+The first draft named the freed *versions*. That is wrong in a bucket that keeps them: a change of tags ends a number while its
+bytes live on, and a restore would have replaced an object that it could read. A fingerprint of the first chunk is exact.
+
+**What is left.** A lost *delete* still brings back a record with no bytes, which is listed as lost, and a name that was made after
+the old copy is still lost with it. The logs are not repaired, and go back only as far as their room allows: about one overwrite
+for each 500 KB of disk.
+
+**Cost.** For each 128 overwritten names, a read of the shard and two or three syncs, none on a client's path. Up to a thousandth of each disk.
+Replaced versions are not freed while fewer than two storage nodes take writes. Storage format 6. A load reads its file once more
+for each 25 million successions.
+
+**Tests.** `testing/system/recover/overwrites.rs`.
 
 **Topic:** In the catalog.

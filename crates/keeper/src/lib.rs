@@ -43,6 +43,7 @@ mod stalls;
 mod state;
 pub mod status;
 mod storage_admin;
+mod successions;
 mod survey;
 mod timers;
 mod usage_metrics;

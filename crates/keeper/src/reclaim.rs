@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout};
 use crate::storage_admin::IDS_PER_REMOVE;
 use crate::timers::{REQUEST_TIMEOUT, ROUND};
 use crate::walk::{ChunkKey, Copies};
-use crate::{Error, Keeper};
+use crate::{Error, Keeper, successions};
 
 /// Catalog calls in flight. They are batched, so many cost little more than one.
 pub(crate) const PARALLEL_PROOFS: usize = 64;
@@ -99,6 +99,8 @@ impl Reclaimer<'_> {
 
     /// The same for the notes of replaced and deleted versions, all of whose chunks can go.
     pub(crate) async fn condemn_versions(self, notes: &[Garbage]) -> Result<Vec<Condemned>, Error> {
+        let pages = self.0.catalog.collector().successions(notes).await?;
+        successions::record(&self.0.storage, &self.0.map(), &pages).await?;
         self.0.catalog.collector().remove_notes(notes).await?;
         let mut condemned = Vec::with_capacity(notes.len());
         for note in notes {

@@ -154,6 +154,10 @@ impl StorageAdmin {
         self.ask(node, Operation::DropGroup(DropGroup { column, epoch }), FETCH_TIMEOUT).await
     }
 
+    pub(crate) async fn keep_successions(&self, node: NodeId, page: &[u8]) -> Result<(), Error> {
+        self.ask_with(node, Operation::KeepSuccessions(true), page, REQUEST_TIMEOUT).await
+    }
+
     /// Every chunk that `layout` names. It reads the layout's manifests, if there are any.
     pub(crate) async fn chunks(&self, layout: &Layout) -> Result<Vec<Chunk>, Error> {
         self.client.chunks(layout, &self.account).await
@@ -176,21 +180,41 @@ impl StorageAdmin {
         operation: Operation,
         limit: Duration,
     ) -> Result<T, Error> {
+        self.ask_with(node, operation, &[], limit).await
+    }
+
+    async fn ask_with<T: Message + Default>(
+        &self,
+        node: NodeId,
+        operation: Operation,
+        sent: &[u8],
+        limit: Duration,
+    ) -> Result<T, Error> {
         let late = || Error::new(ErrorKind::TimedOut, format!("no answer in {limit:?}"));
-        let body = timeout(limit, self.exchange(node, operation)).await;
+        let body = timeout(limit, self.exchange(node, operation, sent)).await;
         T::decode(&*body.map_err(|_| late())??)
             .map_err(|error| Error::new(ErrorKind::Internal, error.to_string()))
     }
 
-    async fn exchange(&self, node: NodeId, operation: Operation) -> Result<Vec<u8>, Error> {
+    async fn exchange(
+        &self,
+        node: NodeId,
+        operation: Operation,
+        sent: &[u8],
+    ) -> Result<Vec<u8>, Error> {
         // Whether a node is up is judged by its status, so nothing may delay that.
         let is_status = matches!(operation, Operation::Status(_) | Operation::TryLinks(_));
         let priority = if is_status { Priority::Small } else { Priority::Background };
         let request =
             Request { id: rand::random(), tenant: 0, time_left_ms: 0, operation: Some(operation) };
         let request = Bytes::from(request.encode_to_vec());
-        let open = Open { end: Some(Bytes::new()), credit: Credit::Window, ..Open::new(request) };
+        let end = sent.is_empty().then(Bytes::new);
+        let open = Open { end, credit: Credit::Window, ..Open::new(request) };
         let stream = self.client.open(node, priority, open).await?;
+        if !sent.is_empty() {
+            document::send(&stream, sent).await.map_err(stream_error)?;
+            stream.end(Bytes::new());
+        }
         let body = document::receive(&stream, MAX_RESULT_BYTES).await?;
         stream.answer().await.map_err(stream_error)?;
         Ok(body)

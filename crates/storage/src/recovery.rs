@@ -41,7 +41,12 @@ impl Host for Retirement {
                 self.store.retire().await.map_err(|error| error.to_string())?;
                 self.due.cancel();
             }
-            Ok(self.store.account())
+            let mut account = self.store.account();
+            if let Some(from) = request.successions {
+                let read = self.store.successions(from).await;
+                account.successions = Some(read.map_err(|error| error.to_string())?);
+            }
+            Ok(account)
         })
     }
 }

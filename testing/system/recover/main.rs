@@ -4,6 +4,7 @@
 
 mod local;
 mod machines;
+mod overwrites;
 mod restores;
 mod versions;
 

@@ -9,7 +9,7 @@ use keelhaul_lab::{Cluster, KIB, random_bytes, wait_until};
 
 use crate::{count, members, recover, refusal, run_until, save, snapshot};
 
-async fn farm(shards: usize) -> Farm {
+pub(crate) async fn farm(shards: usize) -> Farm {
     let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(shards);
     Farm::on(cluster.set("keeper.grace=1s").start(), |_| {}).await
 }
@@ -22,7 +22,7 @@ fn catalog(farm: &Farm, verb: &str) -> std::process::Command {
 }
 
 /// Gives the file's path.
-fn back_up(farm: &Farm) -> String {
+pub(crate) fn back_up(farm: &Farm) -> String {
     assert!(catalog(farm, "backup").status().unwrap().success());
     format!("{}/backup", farm.dir())
 }

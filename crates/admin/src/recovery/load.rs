@@ -6,6 +6,8 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use futures::{StreamExt, stream};
+use keelhaul_catalog::transport::recovery::Visit;
 use keelhaul_catalog::{Backup, BackupError, Catalog, Error, Options, Progress, transport};
 use keelhaul_keeper::Roster;
 use keelhaul_model::chunk::Scheme;
@@ -75,8 +77,9 @@ impl Recovery {
                 backup.make_private();
             }
             known.add(roster);
-            let draining = self.draining(known, roster);
+            let draining = self.draining(known.clone(), roster);
             let (mut schemes, absent) = self.await_nodes(generation, roster, &draining).await?;
+            self.take_successors(&mut backup, known).await?;
             schemes.append(&mut backup.schemes);
             enter(&mut backup.map, draining);
             keelhaul_keeper::recovered_map(&mut backup.map, roster, &schemes)?;
@@ -99,6 +102,27 @@ impl Recovery {
                 result => return Ok(result?),
             }
         }
+    }
+
+    /// Each page of successions is on two nodes, so it does without those that do not answer.
+    async fn take_successors(
+        &self,
+        backup: &mut Backup<impl Read + Seek>,
+        mut known: Ledger,
+    ) -> anyhow::Result<()> {
+        known.posts.retain(|at, post| post.role() == Role::Storage && !self.abandons(at, post));
+        let survey = Survey::roll_call(&self.dialer()?, known).await;
+        let nodes = Vec::from_iter(survey.answers.into_values().flatten());
+        let pages = || stream::iter(&nodes).flat_map(Visit::successions);
+        let replaced = backup.take_successors(pages).await.context(
+            "cannot look for later versions; if a storage node keeps failing, name it with --abandon",
+        )?;
+        if replaced > 0 {
+            (self.report)(&format!(
+                "{replaced} objects get a later version, since the bytes of theirs have been collected"
+            ));
+        }
+        Ok(())
     }
 
     /// Gives the scheme of each group that the storage nodes have chunks of. The records do not name

@@ -51,7 +51,8 @@ pub(super) struct Copy {
 
 impl Copy {
     async fn of(member: Visit) -> anyhow::Result<Self> {
-        let request = Request { query: Some(Query::keys([HISTORY_KEY.into()])), retire: false };
+        let request =
+            Request { query: Some(Query::keys([HISTORY_KEY.into()])), ..Request::default() };
         let Account { found, last_write, .. } =
             member.ask(&request).await.map_err(anyhow::Error::msg)?;
         let history =
@@ -193,7 +194,7 @@ async fn visit(
     address: &str,
     errand: Errand,
 ) -> Result<Visit, String> {
-    let request = Request { retire: errand == Errand::Retire, query: None };
+    let request = Request { retire: errand == Errand::Retire, ..Request::default() };
     let (give_up, mut is_last) = (Instant::now() + ANSWER_TIMEOUT, errand == Errand::RollCall);
     loop {
         let visit = Visit::begin(dialer, role, address, &request).await;

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either};
+use futures::{Stream, TryStreamExt, stream};
 use keelhaul_model::note::{Author, KeptNote};
 use keelhaul_mux::tls::Dialect;
 use keelhaul_mux::{
@@ -62,6 +63,31 @@ pub struct Request {
     /// on one connection see the same store.
     #[prost(message, optional, tag = "2")]
     pub query: Option<Query>,
+    /// Of a storage node: read its successions from here on.
+    #[prost(message, optional, tag = "20")]
+    pub successions: Option<Place>,
+}
+
+/// A place among a storage node's successions. The default is their beginning.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Place {
+    /// A file's number.
+    #[prost(uint64, tag = "1")]
+    pub file: u64,
+    /// In that file.
+    #[prost(uint64, tag = "2")]
+    pub offset: u64,
+}
+
+/// Some of what [`Collector::successions`](crate::Collector::successions) has left on a storage node.
+#[derive(Clone, PartialEq, Message)]
+pub struct Successions {
+    /// There may be none before the end.
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    pub pages: Vec<Bytes>,
+    /// Where to go on, unless this was the end.
+    #[prost(message, optional, tag = "2")]
+    pub next: Option<Place>,
 }
 
 /// What a node has.
@@ -97,6 +123,9 @@ pub struct Account {
     /// Of a storage node: the latest epoch of the cluster map that it knows of.
     #[prost(uint64, tag = "9")]
     pub epoch: u64,
+    /// Of a storage node that was asked for them.
+    #[prost(message, optional, tag = "20")]
+    pub successions: Option<Successions>,
 }
 
 /// A node's end of one connection from `recover`.
@@ -206,6 +235,21 @@ impl Visit {
         let answer = self.ask(&Request { query: Some(query), ..Request::default() }).await;
         let found = answer.map_err(|why| format!("cannot read from {}: {why}", self.account.name));
         found?.found.ok_or_else(|| format!("{} is no catalog member", self.account.name))
+    }
+
+    /// Every page of successions that a storage node has.
+    pub fn successions(&self) -> impl Stream<Item = Result<Bytes, String>> {
+        let read = move |place: Option<Place>| async move {
+            if place.is_none() {
+                return Ok::<_, String>(None);
+            }
+            let answer = self.ask(&Request { successions: place, ..Request::default() }).await;
+            let answer =
+                answer.map_err(|why| format!("cannot read from {}: {why}", self.account.name));
+            let Successions { pages, next } = answer?.successions.unwrap_or_default();
+            Ok(Some((stream::iter(pages.into_iter().map(Ok)), next)))
+        };
+        stream::try_unfold(Some(Place::default()), read).try_flatten()
     }
 
     /// Makes another request.

@@ -97,7 +97,10 @@ impl<D: Database> Drop for Fork<D> {
 }
 
 impl<E: Engine> Shown<E> {
-    async fn carry_out(&self, Request { retire, query }: Request) -> Result<Account, DiskError> {
+    async fn carry_out(
+        &self,
+        Request { retire, query, .. }: Request,
+    ) -> Result<Account, DiskError> {
         let own = self.own.clone();
         let account = blocking(move || own.account(retire)).await?;
         let Some(query) = query else { return Ok(account) };

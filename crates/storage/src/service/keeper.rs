@@ -10,12 +10,13 @@ use keelhaul_model::chunk::{
 };
 use keelhaul_model::{BLOCK_SIZE, ColumnId, Error, ErrorKind, digest_changes};
 use keelhaul_mux::ServerStream;
+use keelhaul_node::document;
 use prost::Message;
 use tokio::time::Instant;
 
 use super::transfer::pages_to_send;
 use super::{StorageService, cancelled};
-use crate::store::ChunkKey;
+use crate::store::{ChunkKey, successions};
 
 const MAX_PAGE_HOLDINGS: u32 = 1000;
 const MAX_SUMMED_PAGES: u32 = 64;
@@ -62,6 +63,10 @@ impl StorageService {
                     true => Ok(self.store.upkeep().remove_damaged(column, keys).await?),
                     false => Ok(self.store.upkeep().remove(column, keys).await?),
                 }
+            }
+            Operation::KeepSuccessions(_) => {
+                let page = document::receive(stream, successions::MAX_PAGE_BYTES).await?;
+                Ok(self.store.keep_successions(page).await?)
             }
             Operation::DropGroup(order) => {
                 Ok(self.store.upkeep().drop_group(order.column, order.epoch).await?)

@@ -1,6 +1,6 @@
 //! The disk engine: sealed chunks, kept safe through crashes and given back when deleted.
 //!
-//! A data folder holds a [`superblock`], the catalog's [`notes`], and four kinds of numbered file:
+//! A data folder holds a [`superblock`], the catalog's [`notes`] and [`successions`], and four kinds of numbered file:
 //!
 //! | | holds | written by | space comes back by |
 //! |---|---|---|---|
@@ -59,6 +59,7 @@ mod slot_set;
 mod small_traffic;
 mod sorted_index;
 mod space;
+pub(crate) mod successions;
 mod summaries;
 mod summary;
 mod superblock;
@@ -219,6 +220,7 @@ impl Store {
             write_buffers,
             damage_found: Notify::new(),
             superseded: Mutex::default(),
+            successions: Mutex::default(),
             read_backs: Mutex::default(),
             relapses: Mutex::default(),
             witnesses: Mutex::default(),

@@ -28,8 +28,8 @@ const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
 pub(super) const PAGE_BYTES: usize = 4096;
 /// Raise it for a change that an older program could not safely ignore.
-pub(super) const FORMAT: u32 = 5;
-/// Format 4 has its notes once in each file, 3 has no summaries, and 2 no notes either.
+pub(super) const FORMAT: u32 = 6;
+/// Format 5 has no successions, 4 has its notes once in each file, 3 has no summaries, and 2 no notes either.
 /// Such a folder gets the new number when it is opened.
 const EARLIEST_FORMAT: u32 = 2;
 
@@ -245,7 +245,7 @@ mod tests {
     fn a_folder_of_the_earlier_format_opens_and_gets_the_new_number() {
         let disk = SimulatedDisk::new(0);
         let original = claim(&disk).unwrap();
-        for format in [2, 3] {
+        for format in EARLIEST_FORMAT..FORMAT {
             let earlier = wrap(format, &original.encode_to_vec());
             disk.open(NAME, Mode::Create).unwrap().write_slice(&earlier.repeat(2), 0).unwrap();
             assert_eq!(claim(&disk).unwrap(), original);

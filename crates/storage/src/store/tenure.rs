@@ -1,8 +1,8 @@
 //! The generation that the folder belongs to, and what `keelhaul recover` is told of it.
 
-use keelhaul_catalog::transport::recovery::{Account, Tenure};
+use keelhaul_catalog::transport::recovery::{Account, Place, Successions, Tenure};
 
-use super::{Error, Store, Superblock};
+use super::{Error, Store, Superblock, successions};
 use crate::disk::Disk;
 
 impl Superblock {
@@ -31,6 +31,22 @@ impl Store {
     pub(crate) async fn retire(&self) -> Result<(), Error> {
         let end = |next: &mut Superblock| next.tenure.get_or_insert_default().has_ended = true;
         self.unless_hung(self.blocking(move |core| core.edit_superblock(end))).await?
+    }
+
+    /// Returns once `page` is durable. A full store takes it too, since collection waits for that.
+    pub(crate) async fn keep_successions(&self, page: Vec<u8>) -> Result<(), Error> {
+        self.core.check_writable()?;
+        self.blocking(move |core| {
+            let _alone = core.alone()?;
+            let room = successions::room_in(core.space.limit());
+            Ok(core.successions.lock().append(&*core.files.disk, &page, room)?)
+        })
+        .await
+    }
+
+    pub(crate) async fn successions(&self, from: Place) -> Result<Successions, Error> {
+        self.unless_hung(self.blocking(move |core| Ok(successions::read(&*core.files.disk, from)?)))
+            .await?
     }
 
     pub(crate) fn account(&self) -> Account {

@@ -8,6 +8,7 @@ pub(crate) mod file;
 mod restore;
 mod restrictions;
 mod salvage;
+mod successors;
 mod versions;
 
 use std::collections::BTreeMap;
@@ -26,6 +27,7 @@ use self::file::{Reader, Row, Writer};
 pub(super) use self::restore::restore;
 use self::restrictions::{Retentions, narrow, publishes};
 pub use self::salvage::Salvage;
+use self::successors::Successors;
 use self::versions::VersionRows;
 use super::history::History;
 use super::router::{Bounds, Router, Scan};
@@ -172,6 +174,7 @@ pub struct Backup<R> {
     pub checksum: u64,
     buckets: Buckets,
     retentions: Retentions,
+    successors: Successors,
     /// Of keys that are known to have been used since: the last in each minute.
     used_dates: BTreeMap<u64, u64>,
     file: R,
@@ -203,14 +206,34 @@ impl<R: Read> Backup<R> {
         }
         let map: ClusterMap = map.ok_or(BackupError::Damaged)?;
         let (highest, checksum) = (highest.max(map.epoch.0), sum.checksum);
-        let (retentions, used_dates) = Default::default();
-        Ok(Self { map, schemes, objects, highest, checksum, buckets, retentions, used_dates, file })
+        let (retentions, successors, used_dates) = Default::default();
+        Ok(Self {
+            map,
+            schemes,
+            objects,
+            highest,
+            checksum,
+            buckets,
+            retentions,
+            successors,
+            used_dates,
+            file,
+        })
     }
 
     /// What has been learnt of it, without its file.
     pub fn closed(self) -> Backup<()> {
         let Self {
-            map, schemes, objects, highest, checksum, buckets, retentions, used_dates, ..
+            map,
+            schemes,
+            objects,
+            highest,
+            checksum,
+            buckets,
+            retentions,
+            successors,
+            used_dates,
+            ..
         } = self;
         Backup {
             map,
@@ -220,6 +243,7 @@ impl<R: Read> Backup<R> {
             checksum,
             buckets,
             retentions,
+            successors,
             used_dates,
             file: (),
         }

@@ -46,7 +46,9 @@ const START_MS: u64 = 100 * 365 * 86_400_000;
 
 pub(crate) async fn restore(
     maps: &Maps,
-    Backup { map, buckets, retentions, used_dates, mut file, .. }: Backup<impl Read + Seek>,
+    Backup { map, buckets, retentions, successors, used_dates, mut file, .. }: Backup<
+        impl Read + Seek,
+    >,
     leap: u64,
     progress: &Progress,
 ) -> Result<(), BackupError> {
@@ -68,8 +70,8 @@ pub(crate) async fn restore(
         routes.ranges.iter().map(|_| mpsc::channel(1)).unzip();
     let loaders = routes.ranges.iter().zip(batches);
     let loaders = loaders.map(|(range, batches)| load(maps, range, &loading, batches, progress));
-    let dealer =
-        deal(Reader::start(file)?, &routes, queues, (&buckets, &retentions), leap, &mut past);
+    let rows = successors.rows(Reader::start(file)?);
+    let dealer = deal(rows, &routes, queues, (&buckets, &retentions), leap, &mut past);
     futures::try_join!(try_join_all(loaders), dealer)?;
     let restored = Some(Restored { origin: map.origin, earlier_dates: past });
     let root_guard = Guard { restored, ..Guard::default() };
@@ -163,7 +165,7 @@ async fn load(
 ///
 /// Adds to `past` the dates of the records, in case every clock here is behind the gateways'.
 async fn deal(
-    mut reader: Reader<impl Read>,
+    rows: impl Iterator<Item = Result<Row, BackupError>>,
     routes: &Routes,
     mut queues: Vec<mpsc::Sender<Batch>>,
     (buckets, retentions): (&Buckets, &Retentions),
@@ -185,8 +187,7 @@ async fn deal(
         }
     }
     let is_of_buckets = |row: &Row| Buckets::SPACES.iter().any(|it| row.key[0] == *it as u8);
-    let others = std::iter::from_fn(|| reader.next().transpose());
-    let others = others.filter(|row| !row.as_ref().is_ok_and(is_of_buckets));
+    let others = rows.filter(|row| !row.as_ref().is_ok_and(is_of_buckets));
     for row in buckets.rows().into_iter().map(Ok).chain(others) {
         let Row { key, value, age_ms } = row?;
         let is_object = key[0] == Space::Object as u8;

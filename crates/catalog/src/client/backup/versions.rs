@@ -31,27 +31,33 @@ impl VersionRows {
     ) -> io::Result<u64> {
         let mut objects = 0;
         for (at, version) in versions {
-            let (key, value) = match version.replaced {
-                Some(_) => (at.kept(version.record.info.id()), encode(&version)),
-                None if version.is_marker => (at.marker(), encode(&version)),
-                None => {
-                    objects += 1;
-                    (at.object(), encode(&version.record))
-                }
-            };
-            writer.add(Row {
-                key,
-                value,
-                age_ms: age(version.record.stamp_ms).as_millis() as u64,
-            })?;
-            let Some(number) = version.record.shared else { continue };
+            objects += u64::from(version.replaced.is_none() && !version.is_marker);
+            let age = age(version.record.stamp_ms);
+            self.of(at, version, age).try_for_each(|row| writer.add(row))?;
+        }
+        Ok(objects)
+    }
+
+    /// The rows of the next version.
+    pub(super) fn of(
+        &mut self,
+        at: NamePosition,
+        version: Kept,
+        age: Duration,
+    ) -> impl Iterator<Item = Row> + use<> {
+        let (key, value) = match version.replaced {
+            Some(_) => (at.kept(version.record.info.id()), encode(&version)),
+            None if version.is_marker => (at.marker(), encode(&version)),
+            None => (at.object(), encode(&version.record)),
+        };
+        let shared = version.record.shared.map(|number| {
             if self.name != at {
                 *self = Self { name: at, users: HashMap::new() };
             }
             let users = *self.users.entry(number).and_modify(|users| *users += 1).or_insert(1);
             let value = encode(&SharedLayout { layout: version.record.layout, users });
-            writer.add(Row { key: self.name.shared(number), value, age_ms: 0 })?;
-        }
-        Ok(objects)
+            Row { key: self.name.shared(number), value, age_ms: 0 }
+        });
+        [Row { key, value, age_ms: age.as_millis() as u64 }].into_iter().chain(shared)
     }
 }

@@ -1,0 +1,82 @@
+//! A catalog that goes back to before an overwrite, after the old bytes have been collected.
+
+use keelhaul_client::{Condition, ErrorKind, PutOptions, SetOptions};
+use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
+use keelhaul_lab::{KIB, MIB, random_bytes};
+
+use crate::restores::{back_up, farm};
+use crate::{count, members, save, snapshot};
+
+fn wait_for_bytes(farm: &Farm, bytes: usize) {
+    farm.cluster
+        .wait_status("the rest is collected", |it| it["bytes"] == bytes && it["healthy"] == true);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_overwrite_is_found_again_and_a_refused_one_is_not() {
+    let mut farm = farm(1).await;
+    let first = async |farm: &Farm| {
+        farm.client.put(BUCKET, "a", random_bytes(1, KIB), keyed("first")).await.unwrap()
+    };
+    first(&farm).await;
+    farm.put("b", &random_bytes(2, KIB)).await;
+    save(&farm, 0..300, 10).await;
+    let put_back = snapshot(&farm.cluster, 0);
+
+    save(&farm, 0..300, 20).await;
+    farm.put("a", &random_bytes(3, KIB)).await;
+    wait_for_bytes(&farm, 6000 + 2 * KIB);
+    farm.put("a", &random_bytes(4, MIB)).await;
+    for name in ["a", "b"] {
+        let options = PutOptions { condition: Some(Condition::Absent), ..Default::default() };
+        let refused = farm.client.put(BUCKET, name, random_bytes(5, KIB), options).await;
+        assert_eq!(refused.unwrap_err().kind(), ErrorKind::ConditionFailed);
+    }
+    wait_for_bytes(&farm, 6000 + MIB + KIB);
+    put_back(&farm.cluster);
+    farm.cluster.wipe("storage-0");
+
+    farm.cluster.recover(&[]);
+    farm.client = connect(&farm.cluster, |_| {}).0;
+    first(&farm).await;
+    farm.assert_holds("a", &random_bytes(4, MIB)).await;
+    farm.assert_holds("b", &random_bytes(2, KIB)).await;
+    assert_eq!(count(&mut farm, 0..300, 20).await, 300);
+    farm.cluster.wait_healthy();
+}
+
+/// In the backup, an old version owns the chunks that the successor has come to have too.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_takes_a_successor_only_where_bytes_are_gone_and_it_may_share_an_old_versions() {
+    let mut farm = farm(1).await;
+    farm.client.set_versioning(BUCKET, |it| it.keep_ms = u64::MAX).await.unwrap();
+    let (names, mut ids) = (["undone", "uncovered", "kept"], Vec::new());
+    let [old, new] = [1, 2].map(|n| random_bytes(n, KIB));
+    for name in names {
+        ids.push([farm.put(name, &old).await.version, farm.put(name, &new).await.version]);
+    }
+    let backup = back_up(&farm);
+
+    let undo = SetOptions { version_id: Some(ids[0][0]), ..Default::default() };
+    farm.client.set(BUCKET, "undone", undo).await.unwrap();
+    let passing = farm.put("kept", &old).await.version;
+    farm.put("kept", &old).await;
+    for (name, id) in names.into_iter().zip([ids[0][1], ids[1][1], passing]) {
+        farm.client.remove_version(BUCKET, name, id, None).await.unwrap();
+    }
+    wait_for_bytes(&farm, 5 * KIB);
+    farm.cluster.kill_all();
+    members(&farm.cluster, 0).iter().for_each(|name| farm.cluster.wipe(name));
+
+    farm.cluster.recover(&["--backup", &backup]);
+    farm.client = connect(&farm.cluster, |_| {}).0;
+    farm.assert_holds("undone", &old).await;
+    farm.cluster.wait_healthy();
+    farm.admin(&["resume-collection"]);
+    farm.client.remove_version(BUCKET, "undone", ids[0][0], None).await.unwrap();
+    farm.client.remove_version(BUCKET, "kept", ids[2][0], None).await.unwrap();
+    wait_for_bytes(&farm, 4 * KIB);
+    for (name, body) in names.into_iter().zip([&old, &old, &new]) {
+        farm.assert_holds(name, body).await;
+    }
+}
