@@ -423,3 +423,23 @@ fn p1_h_nothing_moves_to_a_shard_or_a_storage_node_that_the_gateways_cannot_reac
         change(lab, "apply", &[]);
     });
 }
+
+#[test]
+fn what_failed_writes_leave_on_a_cut_off_node_is_not_counted_as_short() {
+    let builder = Cluster::builder().gateways(1).catalog_shards(1).storage(3);
+    Lab::run(builder.set("keeper.grace=1h"), |lab| {
+        lab.run(&["mb", "kh://media"]);
+        fill(lab, "old");
+        lab.wait_healthy();
+        let chunks = || lab.metric(SICK, "keelhaul_storage_chunks");
+        let (before, peers) = (chunks(), ["storage-1", "storage-2"]);
+        lab.network().partition(&[SICK], &peers);
+        peers.iter().for_each(|peer| lab.disk(peer).set_read_only(true));
+        let put = lab.command().arg("cp").arg(lab.dir().join("old/0")).arg("kh://media/a").job();
+        wait_until("one copy is sealed", || chunks() > before);
+        drop(put);
+        lab.restart("gateway-0");
+        peers.iter().for_each(|peer| lab.disk(peer).set_read_only(false));
+        lab.wait_status("no saved chunk is short", |it| is_whole(it) && it["healthy"] == false);
+    });
+}

@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout_at};
 use crate::compare::{self, Comparison};
 use crate::domains::Domains;
 use crate::survey::{GroupSurvey, agree, ids};
-use crate::timers::REQUEST_TIMEOUT;
+use crate::timers::{REQUEST_TIMEOUT, ROUND};
 use crate::walk::Copies;
 use crate::{Error, Keeper};
 
@@ -97,7 +97,7 @@ impl Counter<'_> {
             for suspects in suspects.chunks(SUSPECTS_PER_STEP) {
                 let is_settled = self.is_unhealthy.load(Relaxed);
                 short += match is_settled && !suspects.iter().any(is_only_astray) {
-                    true => suspects.len(),
+                    true => suspects.len() - self.leftovers_among(&comparison, suspects).await,
                     false => self.confirm(&comparison, suspects, is_short).await?,
                 };
                 self.is_unhealthy.fetch_or(short > 0, Relaxed);
@@ -127,6 +127,20 @@ impl Counter<'_> {
         // The later ones are all listed, since a newcomer may have the only copy of one.
         let begun_ms = group.leavers.iter().map(|(_, digest)| digest.newest_ms).min()?;
         until(begun_ms.min(now_ms()), holders).await
+    }
+
+    /// How many of `suspects` are lone copies that nothing names, as far as that can be told quickly. A failed
+    /// write leaves such a copy, and on a node that is cut off from its peers it stays alone until it is old.
+    async fn leftovers_among(&self, comparison: &Comparison<'_>, suspects: &[Copies]) -> usize {
+        if suspects.iter().all(Copies::has_spare) {
+            return 0;
+        }
+        let needless = timeout_at(self.started + 2 * ROUND, async {
+            let mut lone = comparison.describe(suspects).await?;
+            lone.retain(|it| !it.has_spare() && !it.is_remnant());
+            self.keeper.reclaimer().needless_among(&lone).await
+        });
+        needless.await.ok().and_then(Result::ok).map_or(0, |it| it.len())
     }
 
     /// How many of `suspects` are named by the catalog, and stay short. A chunk that is still named
