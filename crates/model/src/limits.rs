@@ -70,6 +70,3 @@ pub const MAX_BUCKET_NAMES: u64 = 100_000;
 pub const FIRST_QUESTION: u64 = u64::MAX;
 /// The same, for a call that could not go on by the first answer, which may be from a cache (O-74).
 pub const SECOND_QUESTION: u64 = FIRST_QUESTION - 1;
-
-/// The cluster map names at most so many lost objects.
-pub const MAX_LISTED_LOSSES: usize = 1000;

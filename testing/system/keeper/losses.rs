@@ -27,7 +27,7 @@ fn healthy_cluster(builder: Builder) -> Harness {
 }
 
 /// Waits until the status names exactly these objects as lost. It may not be healthy meanwhile.
-fn wait_lost(cluster: &Cluster, names: impl IntoIterator<Item = String>) {
+pub(crate) fn wait_lost(cluster: &Cluster, names: impl IntoIterator<Item = String>) {
     let expected: BTreeSet<_> = names.into_iter().collect();
     cluster.wait_status("the lost objects are named", |status| {
         assert_ne!(status["healthy"], true, "{status:#}");
@@ -64,6 +64,22 @@ fn p1_h_objects_lost_to_a_wiped_disk_and_an_old_one_are_named() {
     cluster.delete("lost");
     cluster.wait_healthy();
     cluster.verify();
+}
+
+#[test]
+fn p1_h_a_bucket_whose_losses_do_not_fit_in_the_list_is_not_said_to_have_none() {
+    let cluster = healthy_cluster(Cluster::builder());
+    let (client, runtime) = (&cluster.client, &cluster.runtime);
+    runtime.block_on(client.create_bucket("later")).unwrap();
+    let old = copy_disk(&cluster, "storage-1");
+    cluster.kill("storage-0");
+    cluster.fill_with_bytes(&"long".repeat(250), 100);
+    runtime.block_on(client.put("later", "a", random_bytes(0, 1), Default::default())).unwrap();
+    cluster.wipe("storage-2");
+    put_back(&cluster, "storage-1", old);
+    cluster.start_all();
+    cluster.wait_status("all are lost", |it| it["lost_chunks"] == 101);
+    assert!(runtime.block_on(client.bucket_standing("later", &[])).unwrap().lost_objects > 0);
 }
 
 #[test]
@@ -117,7 +133,10 @@ fn p1_h_objects_that_a_silent_node_may_have_are_unreachable_and_not_lost() {
     cluster.start_node("storage-0");
     cluster.start_node("storage-2");
     cluster.run(&["cluster", "add", cluster.dir().to_str().unwrap(), "storage", "--no-wait"]);
-    wait_until("its groups have moved", || cluster.keeper_metric("repaired_chunks_total") >= 200.0);
+    let chunks_on = |node| cluster.metric(node, "keelhaul_storage_chunks");
+    wait_until("its groups have moved", || {
+        chunks_on("storage-2") >= 100.0 && chunks_on("storage-3") >= 100.0
+    });
     let status = cluster.wait_status("the objects are named", |status| {
         assert!(status["healthy"] == false && status["lost_chunks"] == 0, "{status:#}");
         status["moving_groups"] == 0 && status["unreachable_chunks"] == 50
@@ -261,7 +280,7 @@ fn p1_h_a_loss_is_found_though_no_node_has_restarted() {
 }
 
 /// Saves an object, and gives what damages all its copies.
-fn save_master(cluster: &Harness) -> impl FnOnce() {
+pub(crate) fn save_master(cluster: &Harness) -> impl FnOnce() {
     let bytes = random_bytes(7, 5000);
     let put = cluster.client.put(BUCKET, "master", bytes.clone(), Default::default());
     cluster.runtime.block_on(put).unwrap();

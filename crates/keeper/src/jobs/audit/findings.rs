@@ -11,7 +11,7 @@ use prost::Message;
 use crate::{Error, Keeper};
 
 /// Every node holds the cluster map, so each list of objects in it is bounded.
-const MAX_LISTED: usize = keelhaul_model::limits::MAX_LISTED_LOSSES;
+const MAX_LISTED: usize = 1000;
 const MAX_LISTED_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
@@ -36,8 +36,10 @@ impl Findings {
         let (lost, unreachable) =
             (self.lost.list(keeper).await?, self.unreachable.list(keeper).await?);
         let record = keeper.edit_map(|map| {
-            (map.keeper.lost_chunks, map.keeper.lost_objects) = lost.clone();
-            (map.keeper.unreachable_chunks, map.keeper.unreachable_objects) = unreachable.clone();
+            (map.keeper.lost_chunks, map.keeper.lost_objects, map.keeper.lists_every_loss) =
+                lost.clone();
+            (map.keeper.unreachable_chunks, map.keeper.unreachable_objects, _) =
+                unreachable.clone();
             edit(map);
             Ok(())
         });
@@ -58,10 +60,11 @@ impl Findings {
         }
         let record = keeper.edit_map(|map| {
             if let Some(lost) = &lost {
-                (map.keeper.lost_chunks, map.keeper.lost_objects) = lost.clone();
+                (map.keeper.lost_chunks, map.keeper.lost_objects, map.keeper.lists_every_loss) =
+                    lost.clone();
             }
             if let Some(unreachable) = &unreachable {
-                (map.keeper.unreachable_chunks, map.keeper.unreachable_objects) =
+                (map.keeper.unreachable_chunks, map.keeper.unreachable_objects, _) =
                     unreachable.clone();
             }
             Ok(())
@@ -81,6 +84,7 @@ struct Counted {
     /// gives each pass the same list, so that the map does not change for nothing.
     /// Each says whether its current version is affected.
     objects: BTreeMap<(BucketId, String), bool>,
+    has_dropped_any: bool,
 }
 
 impl Tally {
@@ -90,6 +94,7 @@ impl Tally {
         *counted.objects.entry((owner.bucket_id, owner.name.clone())).or_default() |= is_current;
         if counted.objects.len() > MAX_LISTED {
             counted.objects.pop_last();
+            counted.has_dropped_any = true;
         }
     }
 
@@ -97,14 +102,15 @@ impl Tally {
         self.0.lock().chunks
     }
 
-    /// The count and the objects, as the map has them.
-    async fn list(&self, keeper: &Keeper) -> Result<(u64, Vec<LostObject>), Error> {
-        let Counted { chunks, objects } = self.0.lock().clone();
+    /// The count and the objects, as the map has them, and whether those are all. With none, the map stays as it is.
+    async fn list(&self, keeper: &Keeper) -> Result<(u64, Vec<LostObject>, bool), Error> {
+        let Counted { chunks, objects, has_dropped_any } = self.0.lock().clone();
         if objects.is_empty() {
-            return Ok((chunks, Vec::new()));
+            return Ok((chunks, Vec::new(), false));
         }
         let ids: HashSet<_> = objects.keys().map(|(id, _)| *id).collect();
         let buckets = keeper.catalog.buckets().names(|id| ids.contains(&id)).await?;
+        let count = objects.len();
         let named = objects.into_iter().map(|((id, name), is_current)| {
             let (tenant, bucket) = buckets.get(&id).cloned().unwrap_or_default();
             LostObject { tenant, bucket, name, spares_current: !is_current }
@@ -114,6 +120,8 @@ impl Tally {
             bytes += object.encoded_len();
             bytes <= MAX_LISTED_BYTES
         };
-        Ok((chunks, named.take_while(fits).collect()))
+        let listed = Vec::from_iter(named.take_while(fits));
+        let is_whole = listed.len() == count && !has_dropped_any;
+        Ok((chunks, listed, is_whole))
     }
 }
