@@ -202,3 +202,19 @@ fn is_empty(status: &Value, name: &str) -> bool {
     let mut nodes = status["nodes"].as_array().into_iter().flatten();
     nodes.any(|node| node["name"] == name && node["chunks"] == 0)
 }
+
+/// Repair asks the catalog whether a last copy is garbage. At one timeout for each 64 names, that would take minutes.
+#[test]
+fn p1_c_last_copies_are_repaired_while_a_shard_is_down() {
+    const OBJECTS: usize = 30_000;
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
+    cluster.fill_with_bytes("tiny", OBJECTS);
+    cluster.wait_healthy();
+    ["catalog-1-1", "catalog-1-2"].iter().for_each(|member| cluster.kill(member));
+    let emptied = ["storage-1", "storage-2"];
+    emptied.iter().for_each(|node| cluster.wipe(node));
+    emptied.iter().for_each(|node| cluster.start_node(node));
+    wait_until("both have every chunk again", || {
+        emptied.iter().all(|node| cluster.metric(node, "keelhaul_storage_chunks") >= OBJECTS as f64)
+    });
+}
