@@ -56,7 +56,9 @@ say why only a question beside every request could.
 ## Unread damage
 
 Only reading a disk shows that its bits have changed, and they can change just after any read. So no report can
-be sure. The scrubber bounds how long damage stays unknown.
+be sure. Two runs that differ only in a bit that flips after the last read of it look the same to every
+node, and both get the same report. The most that health can mean is that every disk has been read lately, and
+[it does mean that](bugs/overdue-scrub-counts-as-sound.md).
 
 ## The others
 

@@ -1,6 +1,7 @@
 //! What a node does unasked: reclaiming space, forgetting idle chunks, trying its disk, and scrubbing.
 
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -99,28 +100,32 @@ pub(crate) async fn until_files_are_lost(store: &Store) {
     }
 }
 
-/// Returns only if scrubbing is off.
-pub(crate) async fn scrub(store: &Store, config: &Config) {
-    let bytes_a_second = config.scrub_rate.0;
-    // The cluster is unhealthy until such a pass has ended, so it is made at once, and in any case.
-    while store.has_forgotten_damage() {
-        let rate = if bytes_a_second == 0 { default_scrub_rate().0 } else { bytes_a_second };
-        if let Err(error) = scrub_once(store, rate, config.scrub_period.0).await {
-            tracing::warn!(%error, "cannot finish looking for damage that was known");
-            sleep(TIDY_EVERY).await;
+/// Returns only if scrubbing is off. The first pass is overdue after `due_in`.
+pub(crate) async fn scrub(store: &Store, config: &Config, mut due_in: Duration) {
+    // The cluster is unhealthy while damage is forgotten, so that pass is made in any case.
+    while config.scrub_rate.0 > 0 || store.has_forgotten_damage() {
+        let pause =
+            if store.has_forgotten_damage() { Duration::ZERO } else { config.scrub_pause.0 };
+        let mut pass = pin!(async move {
+            sleep(pause.min(due_in / 2).max(Duration::from_millis(10))).await;
+            scrub_to_the_end(store, config).await;
+        });
+        if timeout(due_in, &mut pass).await.is_err() {
+            store.require_scrub();
+            pass.await;
         }
+        due_in = config.scrub_period.0;
     }
-    if bytes_a_second == 0 {
-        return;
-    }
-    loop {
-        sleep(config.scrub_pause.0.max(Duration::from_millis(10))).await;
-        // A chunk that just misses one pass is read at the end of the next.
-        let period = config.scrub_period.0.saturating_sub(config.scrub_pause.0) / 2;
-        let period = period.max(config.scrub_period.0 / 4);
-        if let Err(error) = scrub_once(store, bytes_a_second, period).await {
-            tracing::warn!(%error, "cannot finish scrubbing");
-        }
+}
+
+async fn scrub_to_the_end(store: &Store, config: &Config) {
+    let rate = if config.scrub_rate.0 == 0 { default_scrub_rate() } else { config.scrub_rate };
+    // A chunk that just misses one pass is read at the end of the next.
+    let period = config.scrub_period.0.saturating_sub(config.scrub_pause.0) / 2;
+    let period = period.max(config.scrub_period.0 / 4);
+    while let Err(error) = scrub_once(store, rate.0, period).await {
+        tracing::warn!(%error, "cannot finish scrubbing");
+        sleep(TIDY_EVERY).await;
     }
 }
 

@@ -25,6 +25,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 use std::time::Instant;
 
 use futures::future::OptionFuture;
@@ -101,6 +102,7 @@ pub struct Storage {
     address: SocketAddr,
     store: Arc<Store>,
     catalog: Option<Catalog>,
+    scrub_due_in: Duration,
     /// Its data folder, unless its caller brought a disk.
     folder: Option<BallastedDisk>,
     /// Last, so that it outlives the store.
@@ -146,9 +148,10 @@ impl Storage {
             store = on_folder(&config, move || open_store(&own, &budget, &disk, tuning)) => store?,
             never = announcing => never,
         };
-        if config.scrub_rate.0 > 0 {
-            store.require_scrub_within(config.scrub_period.0);
-        }
+        let scrub_due_in = match config.scrub_rate.0 {
+            0 => Duration::MAX,
+            _ => store.require_scrub_within(config.scrub_period.0),
+        };
         // Only now, so that during a long recovery callers are refused rather than kept waiting.
         let listener = node.listen()?;
         let address = listener.local_addr().unwrap_or(config.node.listen);
@@ -158,6 +161,7 @@ impl Storage {
             listener,
             address,
             store: Arc::new(store),
+            scrub_due_in,
             catalog: None,
             folder: None,
             lock: None,
@@ -183,7 +187,7 @@ impl Storage {
         maps: impl Future<Output = watch::Receiver<Arc<ClusterMap>>>,
         shutdown: Shutdown,
     ) {
-        let Self { config, node, listener, store, catalog, lock, .. } = self;
+        let Self { config, node, listener, store, catalog, lock, scrub_due_in, .. } = self;
         let stop_threads = Shutdown::new();
         let service =
             Arc::new(StorageService::new(&node, Arc::clone(&store), catalog, &stop_threads));
@@ -204,7 +208,8 @@ impl Storage {
             }
         };
         let background = async {
-            let (tidy, scrub) = (chores::tidy(&store, &config), chores::scrub(&store, &config));
+            let (tidy, scrub) =
+                (chores::tidy(&store, &config), chores::scrub(&store, &config, scrub_due_in));
             let parity = chores::check_parity(&service, &config);
             let (damage, writing) = (chores::keep_damage(&store), chores::keep_writing(&store));
             tokio::join!(following, tidy, scrub, parity, damage, writing)

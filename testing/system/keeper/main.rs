@@ -16,4 +16,5 @@ mod progress;
 mod repair;
 mod report;
 mod restarts;
+mod scrubs;
 mod sweep;

@@ -2,7 +2,7 @@
 //!
 //! The superblock lists the damaged chunks. If it has no room for them all, it says so, and the next
 //! process has *forgotten* damage until it has read every chunk again. The cluster is unhealthy meanwhile.
-//! The same goes for a disk that has lain unread for longer than a running node would let it.
+//! The same goes for a disk whose scrub is overdue, or that has been out of use.
 
 use std::io;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,6 +21,10 @@ use crate::disk::Reach;
 const MAX_DAMAGE_SAVED: usize = 10_000;
 
 const READ_BLOCKS: usize = 16;
+
+/// A folder that has been out of use for longer is an old copy, or has been on a shelf or under repair.
+/// Shorter would have a rolling restart wait for a scrub of each machine that is slow to boot.
+const LONGEST_RESTART: Duration = Duration::from_secs(3600);
 
 impl Store {
     pub(crate) async fn until_damage_is_found(&self) {
@@ -43,12 +47,27 @@ impl Store {
         .await
     }
 
-    /// For a start: has every chunk read again, if no pass has ended within `period`.
-    pub(crate) fn require_scrub_within(&self, period: Duration) {
-        let scrubbed_ms = *self.core.scrubbed_ms.lock();
-        if scrubbed_ms > 0 && Duration::from_millis(now_ms().saturating_sub(scrubbed_ms)) > period {
-            self.core.has_forgotten_damage.store(true, SeqCst);
+    /// For a start: how soon a pass must end, if one must in every `period`. It is zero if that is too late
+    /// already, and the store then has forgotten damage.
+    pub(crate) fn require_scrub_within(&self, period: Duration) -> Duration {
+        let since = |then_ms: u64| Duration::from_millis(now_ms().saturating_sub(then_ms));
+        let formatted_ms = self.core.superblock.lock().formatted_ms;
+        let read_ms =
+            Some(*self.core.scrubbed_ms.lock()).filter(|it| *it > 0).unwrap_or(formatted_ms);
+        let used_ms = self.core.notes.last_used_ms;
+        let has_returned = used_ms > 0 && since(used_ms) > LONGEST_RESTART;
+        let left =
+            if has_returned { Duration::ZERO } else { period.saturating_sub(since(read_ms)) };
+        if left.is_zero() {
+            self.require_scrub();
         }
+        left
+    }
+
+    /// Makes the cluster unhealthy until a pass ends.
+    pub(crate) fn require_scrub(&self) {
+        self.core.has_forgotten_damage.store(true, SeqCst);
+        self.core.damage_found.notify_one();
     }
 
     /// It must be asked before the index is, since a scrub marks chunks there and then ends this.

@@ -39,9 +39,14 @@ struct Edition {
     /// A file that was saved while its folder was being emptied may be out of date.
     #[prost(fixed64, tag = "4")]
     disk_id: u64,
+    /// In Unix milliseconds. It is 0 before format 6.
+    #[prost(uint64, tag = "10")]
+    saved_ms: u64,
 }
 
 pub(super) struct Notes {
+    /// When an earlier process last used the folder, give or take a few seconds, or 0 if that is not known.
+    pub(super) last_used_ms: u64,
     disk_id: u64,
     /// With the number of its edition.
     latest: Mutex<(Notebook, u64)>,
@@ -65,8 +70,9 @@ struct NoteFiles {
 impl Notes {
     /// Other nodes have the notes too, so a file that cannot be read is only overwritten.
     pub(super) fn load(disk: &dyn Disk, disk_id: u64) -> Self {
-        let (Edition { number, notes, .. }, spare) = read_later(disk, NAMES, disk_id);
+        let (Edition { number, notes, saved_ms, .. }, spare) = read_later(disk, NAMES, disk_id);
         Self {
+            last_used_ms: saved_ms,
             disk_id,
             latest: Mutex::new((Notebook::new(notes, rand::random()), number)),
             files: Mutex::new(Some(NoteFiles { spare, ..NoteFiles::default() })),
@@ -112,7 +118,13 @@ impl Notes {
 
     fn edition(&self) -> Edition {
         let (book, number) = &*self.latest.lock();
-        Edition { number: *number, marks: Vec::new(), notes: book.notes(), disk_id: self.disk_id }
+        Edition {
+            number: *number,
+            marks: Vec::new(),
+            notes: book.notes(),
+            disk_id: self.disk_id,
+            saved_ms: keelhaul_model::now_ms(),
+        }
     }
 
     /// Gives the number of an edition that has the note, unless the ticket is void.

@@ -15,6 +15,7 @@ use bytes::{Buf, BufMut};
 use keelhaul_catalog::transport::recovery::Tenure;
 use keelhaul_model::checksum::crc32c;
 use keelhaul_model::chunk::{Damage, LastMoves};
+use keelhaul_model::now_ms;
 use keelhaul_model::{Epoch, GroupId};
 use prost::Message;
 
@@ -64,6 +65,9 @@ pub(super) struct Superblock {
     /// When the scrubber last ended a pass, in Unix milliseconds, or 0.
     #[prost(uint64, tag = "15")]
     pub(super) scrubbed_ms: u64,
+    /// When the folder was made, or got format 6. The first pass is due a period after that.
+    #[prost(uint64, tag = "16")]
+    pub(super) formatted_ms: u64,
     #[prost(message, optional, tag = "20")]
     pub(super) tenure: Option<Tenure>,
 }
@@ -100,8 +104,13 @@ impl Superblock {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 check_empty(disk)?;
                 let (cluster_id, node_name) = (cluster_id.to_owned(), node_name.to_owned());
-                let new =
-                    Self { cluster_id, node_name, disk_id: rand::random(), ..Self::default() };
+                let new = Self {
+                    cluster_id,
+                    node_name,
+                    disk_id: rand::random(),
+                    formatted_ms: now_ms(),
+                    ..Self::default()
+                };
                 new.save(disk)?;
                 return Ok(new);
             }
@@ -114,12 +123,15 @@ impl Superblock {
         if !(EARLIEST_FORMAT..=FORMAT).contains(&format) {
             return Err(OpenError::OtherFormat(format));
         }
-        let found = Self::decode(payload).map_err(|_| OpenError::BadSuperblock)?;
+        let mut found = Self::decode(payload).map_err(|_| OpenError::BadSuperblock)?;
         if found.cluster_id != cluster_id {
             return Err(OpenError::OtherCluster(found.cluster_id));
         }
         if found.node_name != node_name {
             return Err(OpenError::OtherNode(found.node_name));
+        }
+        if found.formatted_ms == 0 {
+            found.formatted_ms = now_ms();
         }
         if (first != second || format != FORMAT)
             && let Err(error) = found.save(disk)
