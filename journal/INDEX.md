@@ -626,6 +626,7 @@
 - [Chunks that were open when a move began stayed short until it ended](bugs/chunks-stay-short-until-a-move-ends.md).
 - [`cluster add` deleted the folders of nodes that were still draining](bugs/cluster-add-wipes-draining-nodes.md).
 - [A commit that outlived its gateway escaped the audit](bugs/commit-outlives-its-gateway.md).
+- [A list of losses that was cut short passed for the whole](bugs/cut-list-of-losses-passes-for-whole.md).
 - [A lost object stayed listed after it was deleted](bugs/deleted-lost-object-stays-listed.md).
 - [Deletes gave no room in a full index](bugs/deletes-give-no-room-in-a-full-index.md).
 - [A storage node's disk engine was outside its memory budget](bugs/disk-engine-outgrows-the-budget.md).
@@ -656,6 +657,7 @@
 - [A keeper that reached no storage node kept the lead](bugs/keeper-that-reaches-no-disk-keeps-the-lead.md).
 - [A large cluster would have been unhealthy whenever groups moved](bugs/large-cluster-is-unhealthy-while-groups-move.md).
 - [An upload that committed after the audit hid the loss of its chunks](bugs/late-commit-escapes-the-audit.md).
+- [What a failed write left on a cut-off node counted as a chunk that is short](bugs/leftover-on-a-cut-off-node-counts-as-short.md).
 - [Nodes that the keeper could not reach were given up, and `apply` succeeded](bugs/live-nodes-are-given-up.md).
 - [A lost kept version was reported as its sound object](bugs/lost-kept-version-blames-its-object.md).
 - [Announced maintenance ended at the wrong time, or passed to another node](bugs/maintenance-ends-by-a-wrong-clock.md).
@@ -665,6 +667,7 @@
 - [A storage node did not start on a read-only disk](bugs/no-start-on-a-read-only-disk.md).
 - [Silent nodes were let go while a gateway could still commit what they held](bugs/nodes-go-before-a-late-commit.md).
 - [A storage node's table of open chunks was outside its budget](bugs/open-chunks-outgrow-the-budget.md).
+- [A disk whose scrub was overdue, or that had been away, counted as sound](bugs/overdue-scrub-counts-as-sound.md).
 - [A power cut during a change of nodes gave up nodes that were never dead](bugs/power-cut-gives-up-live-nodes.md).
 - [A disk that had turned read-only could not be read, and stopped repair](bugs/read-only-disk-blocks-repair.md).
 - [A disk that had recovered was not used to make up a lost copy](bugs/recovered-disk-is-not-used-for-repair.md).

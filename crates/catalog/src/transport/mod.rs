@@ -107,6 +107,8 @@ pub struct MemberStatus {
     pub flaw: Option<String>,
     /// What its wall clock said, or 0 if it did not answer.
     pub wall_ms: u64,
+    /// The same for all processes under one running kernel. It is empty if that is not known.
+    pub boot_id: String,
 }
 
 /// What a healthy member does.

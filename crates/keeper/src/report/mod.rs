@@ -44,7 +44,7 @@ const MAX_UNREACHED_NAMED: usize = 16;
 
 const NO_LEADER: &str = "no keeper leads, so nothing is repaired or audited";
 const FORGOTTEN_DAMAGE: &str = "it had found more damage than it could record before its restart, \
-                                or has ended no scrub within `scrub_period`, \
+                                or has ended no scrub within `scrub_period`, or has been away for an hour, \
                                 and is reading all its chunks again at its `scrub_rate`";
 
 /// An audit follows every start, so a sound cluster would be called unhealthy just after it had said
@@ -172,9 +172,9 @@ fn check_nodes(
     survey: &Survey,
     problems: &mut Vec<String>,
 ) -> Vec<NodeReport> {
+    problems.extend(machines::problems(survey, &members));
     nodes.extend(members.into_iter().map(member_report));
     nodes.extend(survey.map.storage_nodes.iter().map(|node| storage_report(node, survey)));
-    problems.extend(machines::problems(survey));
     problems
         .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
     let has_forgotten = |id| survey.status(id).is_some_and(|it| it.has_forgotten_damage);

@@ -190,6 +190,7 @@ impl<E: Engine> Run<E> {
             unheard: status.unheard.into(),
             is_slow: status.is_slow,
             wall_ms: keelhaul_model::now_ms(),
+            boot_id: keelhaul_node::machine::boot_id().into(),
         };
         Response { status, ..Response::default() }
     }

@@ -310,6 +310,7 @@ impl ShardClient for Shard {
                 let is_full = matches!(&first, Ok(Ok(status)) if status.is_full);
                 let number = first.iter().flatten().map(|status| status.member).next();
                 let wall_ms = first.iter().flatten().map(|status| status.wall_ms).sum();
+                let boot_id = first.iter().flatten().map(|status| &*status.boot_id).collect();
                 let state = match first {
                     Ok(Ok(_)) => timeout_at(deadline, self.role(member, latest)).await.ok(),
                     Ok(Err(fault)) => Some(Err(fault.to_string())),
@@ -318,7 +319,7 @@ impl ShardClient for Shard {
                 let state = state.unwrap_or_else(|| Err("it is behind the others".into()));
                 let (address, number) =
                     (self.endpoints[member].clone(), number.filter(|_| state.is_ok()));
-                (MemberStatus { address, state, is_full, flaw: None, wall_ms }, number)
+                (MemberStatus { address, state, is_full, flaw: None, wall_ms, boot_id }, number)
             });
             let (mut states, numbers): (Vec<_>, Vec<_>) =
                 join_all(states).await.into_iter().unzip();

@@ -341,6 +341,9 @@ pub struct Status {
     /// What its wall clock says.
     #[prost(uint64, tag = "12")]
     pub wall_ms: u64,
+    /// Its kernel's.
+    #[prost(string, tag = "30")]
+    pub boot_id: String,
 }
 
 impl Status {
