@@ -63,7 +63,7 @@ pub(crate) async fn start() -> Config {
 async fn found(catalog: &Catalog, map: ClusterMap) {
     let StorageNode { name, domain, address, .. } = map.storage_nodes[0].clone();
     let witnesses = Some(WitnessList {
-        nodes: vec![Witness { name, domain, address, spinning: false }],
+        nodes: vec![Witness { name, domain, address, ..Witness::default() }],
         epoch: 1,
     });
     let order = Order { witnesses, ..Order::default() };

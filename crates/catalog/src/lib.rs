@@ -49,7 +49,7 @@ pub use format::referrer::Referrer;
 use keelhaul_rules::format;
 pub use keelhaul_rules::{Error, evaluate, holds};
 pub use map::Options;
-pub use map::witnesses::{candidate_witnesses, witnesses_of};
+pub use map::witnesses::{candidate_witnesses, neighbours_of, witnesses_of};
 pub use moves::Moves;
 pub use moves::mover::Step;
 pub use sample::Sample;

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keelhaul_catalog::{Catalog, candidate_witnesses, witnesses_of};
+use keelhaul_catalog::{Catalog, candidate_witnesses, neighbours_of, witnesses_of};
 use keelhaul_model::chunk::Status;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::note::{Order, Phase, Standing, Witness, WitnessList};
@@ -40,7 +40,8 @@ async fn tend(
     silences: &HashMap<NodeId, Duration>,
 ) -> Result<Standing, Error> {
     let (catalog, map) = (&keeper.catalog, &*survey.map);
-    let standing = catalog.order(id, Order::default(), ROUND).await?;
+    let order = Order { neighbours: Some(neighbours_of(map, id)), ..Order::default() };
+    let standing = catalog.order(id, order, ROUND).await?;
     // A new leader has heard little silence yet. That is no reason to list a node again.
     let is_dead = |node: &StorageNode| {
         let is_overdue = silences.get(&node.id) >= Some(&keeper.config.dead_after.0);

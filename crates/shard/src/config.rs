@@ -12,9 +12,9 @@ use crate::member::{MemberId, Settings};
 
 /// Of the log's entries and state, and of what the store holds beside the catalog's records.
 ///
-/// A folder of an earlier format gets the new number when it is opened. Format 1 has no history, and 2
-/// differs only in that its program cannot read the catalog's newer records.
-const FORMAT: u32 = 3;
+/// A folder of an earlier format gets the new number when it is opened. Format 1 has no history, the
+/// program of 2 cannot read the catalog's newer records, and 3 has no neighbours.
+const FORMAT: u32 = 4;
 
 /// What a member's process holds beside its budget: 30 MiB of code, its threads, and its allocators'
 /// slack.

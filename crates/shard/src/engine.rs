@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 pub use keelhaul_catalog::transport::recovery::Tenure;
 use keelhaul_catalog::transport::remote::protocol::{Found, Query};
+use keelhaul_model::note::KeptNote;
 use keelhaul_mux::{ClientStream, ServerStream};
 
 use crate::member::{DiskError, LogReader, LogWrite, Store, StoredLog};
@@ -102,6 +103,12 @@ pub trait Log: LogReader + Files {
 
     /// Makes `pledge` durable.
     fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError>;
+
+    /// Those that it keeps for other shards.
+    fn notes(&self) -> Vec<KeptNote>;
+
+    /// Replaces them all, durably.
+    fn keep_notes(&self, notes: Vec<KeptNote>) -> Result<(), DiskError>;
 
     /// Frees the files that hold only trimmed entries.
     fn recycle(&self) -> Result<(), DiskError>;

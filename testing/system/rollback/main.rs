@@ -8,6 +8,7 @@ mod copies;
 mod generations;
 mod islands;
 mod moves;
+mod neighbours;
 mod notes;
 mod overrides;
 mod scene;

@@ -1,4 +1,4 @@
-//! Which storage nodes keep the shards' notes.
+//! Which storage nodes, and which other shards, keep the shards' notes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,6 +18,10 @@ const DOMAINS: usize = 3;
 /// A leader keeps a link to each witness, and a cold one waits for all their domains but one. More leaves
 /// more to choose from when some fail or are slow.
 const MOST: usize = 12;
+
+/// A rollback hides from a shard's neighbours only if it takes in so many other shards. Each costs its
+/// leader a link to every member.
+const NEIGHBOURING_SHARDS: usize = 3;
 
 /// The list that a shard should have under `map`: a dozen [candidates](candidate_witnesses) at most, in as
 /// many failure domains as can be, and within that on solid-state disks. Each shard ranks the nodes in its
@@ -44,6 +48,20 @@ pub fn witnesses_of(
     list
 }
 
+/// The members of the first few other shards. Those include the root, without which no gateway starts.
+pub fn neighbours_of(map: &ClusterMap, shard: ShardId) -> WitnessList {
+    let others = map.shards.iter().filter(|it| it.id != shard).take(NEIGHBOURING_SHARDS);
+    let members = others.flat_map(|other| {
+        other.endpoints.iter().map(|address| Witness {
+            name: format!("the member of shard {} at {address}", other.id),
+            address: address.clone(),
+            member_of: Some(other.id.0),
+            ..Witness::default()
+        })
+    });
+    WitnessList { nodes: members.collect(), epoch: map.epoch.0 }
+}
+
 /// Every keeper draws the same.
 fn lot(shard: ShardId, name: &str) -> u64 {
     let seed = u64::from(shard.0) << 32 | u64::from(crc32c(name.as_bytes()));
@@ -65,6 +83,7 @@ pub fn candidate_witnesses(
         domain,
         address,
         spinning,
+        member_of: None,
     });
     WitnessList { nodes: nodes.collect(), epoch: map.epoch.0 }
 }
@@ -82,6 +101,7 @@ pub(crate) async fn enlist(maps: &Maps, map: &ClusterMap) -> Result<()> {
             retry.pause(standing.problem).await?;
             order = Order {
                 witnesses: Some(witnesses_of(map, id, |node| node.down)),
+                neighbours: Some(neighbours_of(map, id)),
                 ..Order::default()
             };
         }

@@ -308,7 +308,7 @@ async fn serve_as_witnesses(
             name,
             domain,
             address: storage.address().to_string(),
-            spinning: false,
+            ..Witness::default()
         });
         tokio::spawn(storage.serve(std::future::ready(maps.subscribe()), Shutdown::new()));
     }

@@ -5,6 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use keelhaul_model::note::KeptNote;
 use parking_lot::Mutex;
 use prost::Message;
 use raft::eraftpb::Entry;
@@ -21,6 +22,7 @@ const STATE_KEY: &[u8] = b"state";
 const OWNER_KEY: &[u8] = b"owner";
 const SECRET_KEY: &[u8] = b"secret";
 const PLEDGE_KEY: &[u8] = b"pledge";
+const NOTES_KEY: &[u8] = b"notes";
 /// How many writes the log has had.
 const COUNT_KEY: &[u8] = b"count";
 
@@ -49,6 +51,12 @@ impl Drop for Shared {
     fn drop(&mut self) {
         self.files.stop_syncing();
     }
+}
+
+#[derive(prost::Message)]
+struct Notes {
+    #[prost(message, repeated, tag = "1")]
+    notes: Vec<KeptNote>,
 }
 
 struct RaftEntries;
@@ -204,6 +212,16 @@ impl Log for DiskLog {
 
     fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError> {
         self.write_batch(|batch| batch.put(GROUP, PLEDGE_KEY.to_vec(), pledge.encode_to_vec()))
+    }
+
+    fn notes(&self) -> Vec<KeptNote> {
+        let saved = self.0.engine.get(GROUP, NOTES_KEY).unwrap_or_default();
+        Notes::decode(&*saved).unwrap_or_default().notes
+    }
+
+    fn keep_notes(&self, notes: Vec<KeptNote>) -> Result<(), DiskError> {
+        let notes = Notes { notes }.encode_to_vec();
+        self.write_batch(|batch| batch.put(GROUP, NOTES_KEY.to_vec(), notes))
     }
 
     fn recycle(&self) -> Result<(), DiskError> {

@@ -435,7 +435,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         if is_stuck && !self.is_warm() && self.scout.is_none() {
             self.scout = Some(Scout::new(self.elected.0, &self.store)?);
         }
-        let lacks_nothing = self.scout.as_ref().is_some_and(|it| it.lacks_nothing(now));
+        let lacks_nothing = self.scout.as_mut().is_some_and(|it| it.lacks_nothing(now));
         Ok(!(self.is_warm() || lacks_nothing) || read_history(&self.store)?.stop.is_some())
     }
 

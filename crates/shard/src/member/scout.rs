@@ -55,7 +55,7 @@ impl Scout {
     }
 
     /// Whether enough witnesses have answered, and none knows of a write that the log lacks.
-    pub(super) fn lacks_nothing(&self, now: Instant) -> bool {
-        self.prover.as_ref().is_some_and(|it| it.may_begin(false, now))
+    pub(super) fn lacks_nothing(&mut self, now: Instant) -> bool {
+        self.prover.as_mut().is_some_and(|it| it.is_cleared(false, now))
     }
 }

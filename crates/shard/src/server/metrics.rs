@@ -23,6 +23,7 @@ pub(super) struct Metrics {
     pub(super) queries: Counter,
     pub(super) dropped_requests: Counter,
     pub(super) refills: Counter,
+    pub(super) note_saves: Counter,
     pub(super) disk_failures: Counter,
     pub(super) sync_duration: Histogram,
 }
@@ -75,6 +76,7 @@ impl Metrics {
                 "Requests that it dropped because their time had run out",
                 counter()
             ),
+            note_saves: add!("note_saves", "Times that it saved other shards' notes", counter()),
             refills: add!("refills", "Times that it copied another member's store", counter()),
             disk_failures: add!(
                 "disk_failures",

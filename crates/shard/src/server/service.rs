@@ -65,6 +65,9 @@ impl<E: Engine> Service for Run<E> {
             && self.server.config.members.iter().any(|member| member.name == peer.name);
         let caller = match peer.role {
             Role::Catalog if is_operator => Caller::Operator,
+            Role::Catalog if introduction.as_ref().is_some_and(|it| it.brings_notes) => {
+                Caller::Neighbour
+            }
             Role::Catalog => self.recognise(&peer.name, hello.payload.clone()).map_err(refuse)?,
             _ if introduction.is_none() => {
                 return Err(refuse(format!("this is a member of shard {own}")));
@@ -87,11 +90,14 @@ impl<E: Engine> Service for Run<E> {
         match &session.caller {
             Caller::Member(.., raft_thread) => raft_thread.as_ref(),
             Caller::Writer(thread) => thread.as_deref(),
-            Caller::Reader | Caller::Operator => None,
+            Caller::Reader | Caller::Operator | Caller::Neighbour => None,
         }
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: ServerStream) {
+        if matches!(session.caller, Caller::Neighbour) {
+            return Box::pin(self.serve_neighbour(opening, &stream)).await;
+        }
         let Ok(mut request) = protocol::receive::<Request>(opening, &stream).await else { return };
         let _room = self.make_room(&mut request);
         let result = match (&request.operation, &session.caller) {

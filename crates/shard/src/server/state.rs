@@ -15,6 +15,7 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::creation::Creation;
 use super::metrics::Metrics;
+use super::notes::Notes;
 use super::peers::Peers;
 use super::reads::Reads;
 use super::subscribers::Subscribers;
@@ -92,6 +93,7 @@ pub(super) struct Run<E: Engine> {
     pub(super) peers: Peers,
     pub(super) creation: Creation,
     pub(super) tallies: Tallies,
+    pub(super) notes: Notes,
     pub(super) reads: Reads,
     pub(super) subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
@@ -106,6 +108,8 @@ pub(super) enum Caller {
     Reader,
     /// An operator, with a member's certificate.
     Operator,
+    /// A member of another shard, which only leaves its notes here.
+    Neighbour,
     /// Another member. If the connection is its link, this has the thread that is to serve it.
     Member(MemberId, MemberConfig, Option<Handle>),
 }
@@ -127,6 +131,7 @@ impl<E: Engine> Run<E> {
             ),
             subscribers: Subscribers::new(server.metrics.subscriptions.clone()),
             tallies: Tallies::new(log.count()),
+            notes: Notes::new(log.notes()),
             store: member.store().clone().into(),
             unconfirmed: member.unconfirmed().clone(),
             // The driver announces a leader when that changes, and a member that is alone starts as one.

@@ -1,4 +1,4 @@
-//! A leader's connections to the storage nodes that keep its notes.
+//! A leader's connections to the storage nodes and the neighbours that keep its notes.
 //!
 //! The member decides what to send. A connection that fails is never dialled again under the same
 //! number, since the member must learn of each loss.
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_catalog::transport::remote::protocol;
+use keelhaul_model::ShardId;
 use keelhaul_model::chunk::LinkHello;
 use keelhaul_model::note::{
     Author, Mark, NoteReply, NoteRequest, Order, Phase, Standing, Witness, WitnessList,
@@ -55,10 +56,15 @@ impl Witnesses {
 
 impl<E: Engine> Run<E> {
     async fn dial_witness(&self, node: &Witness) -> Result<Connection, keelhaul_mux::Error> {
-        let (dialer, hello) =
-            (self.server.node.dialer(protocol::transport()), LinkHello::default());
-        let name = Role::Storage.node_dns_name(&node.name);
-        Ok(dialer.dial(&node.address, &name, hello.encode_to_vec().into()).await?.0)
+        let (name, hello) = match node.member_of.map(ShardId) {
+            None => (Role::Storage.node_dns_name(&node.name), LinkHello::default().encode_to_vec()),
+            Some(shard) => {
+                let hello = protocol::Hello { shard, is_client: false, brings_notes: true };
+                (Role::Catalog.dns_name().into(), hello.encode_to_vec())
+            }
+        };
+        let dialer = self.server.node.dialer(protocol::transport());
+        Ok(dialer.dial(&node.address, &name, hello.into()).await?.0)
     }
 
     async fn keep_witness(

@@ -361,6 +361,7 @@ impl World {
         self.note(format_args!("LIST {numbers:?}"));
         let witness = |number: usize| Witness {
             spinning: false,
+            member_of: None,
             name: number.to_string(),
             domain: number.min(NODES - 2).to_string(),
             address: number.to_string(),

@@ -90,7 +90,7 @@ impl Members {
         };
         let (all, hello) = (
             addresses.iter().map(member).collect(),
-            Hello { shard, is_client: true }.encode_to_vec(),
+            Hello { shard, is_client: true, brings_notes: false }.encode_to_vec(),
         );
         Arc::new(Self { dialer, hello: hello.into(), all, route: watch::Sender::default(), memory })
     }

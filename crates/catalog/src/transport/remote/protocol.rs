@@ -45,9 +45,12 @@ pub struct Hello {
     /// The shard that it is looking for. An address may have passed to a member of another.
     #[prost(message, required, tag = "4")]
     pub shard: ShardId,
-    /// Always true. It tells an operator who has a member's certificate from that member.
+    /// It tells an operator who has a member's certificate from that member.
     #[prost(bool, tag = "15")]
     pub is_client: bool,
+    /// The caller is a member of another shard, and sends only requests about its notes.
+    #[prost(bool, tag = "14")]
+    pub brings_notes: bool,
 }
 
 /// One request to a member.

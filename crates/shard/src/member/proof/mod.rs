@@ -6,6 +6,7 @@
 //! that has been deposed, and only for that reason lacks a mark, cannot record that it does.
 
 mod links;
+mod neighbours;
 mod opening;
 mod standing;
 mod tail;
@@ -41,6 +42,7 @@ pub(super) struct Prover {
     signer: Signer,
     phase: Phase,
     links: Links,
+    neighbours: Links,
     /// The latest list that it has been told to have, and whether to give up the one before.
     order: Order,
     /// How far the store has got.
@@ -119,6 +121,7 @@ impl Prover {
             history,
             has_changed: false,
             links: Links::new(before_links, settings.shard.0 as usize, now),
+            neighbours: Links::new(before_links | 1 << 30, 0, now),
             order: Order::default(),
             applied,
             tail: VecDeque::new(),
@@ -217,6 +220,7 @@ impl Prover {
             dismiss_doubts_ms,
             depends_on,
             must_have,
+            neighbours,
             ..
         } = order;
         let known = self.history.witnesses.iter().chain(&self.order.witnesses);
@@ -228,6 +232,7 @@ impl Prover {
         if let Some(list) = witnesses.filter(|list| list.epoch >= epoch.max(1)) {
             (self.order.witnesses, self.order.give_up) = (Some(list), give_up);
         }
+        self.order.neighbours = neighbours.or(self.order.neighbours.take());
         if let Phase::Asking(inquiry) = &mut self.phase {
             inquiry.without.extend(without);
         }
@@ -251,10 +256,9 @@ impl Prover {
         now: Instant,
         wall_ms: u64,
     ) -> Result<Option<Payload>, DiskError> {
+        let is_cleared = self.is_cleared(is_warm, now);
         let mut payload = match self.phase {
-            Phase::Asking(_) if self.may_begin(is_warm, now) => {
-                self.begin(is_warm, (now, wall_ms))?
-            }
+            Phase::Asking(_) if is_cleared => self.begin(is_warm, (now, wall_ms))?,
             Phase::Open { .. } | Phase::Stopped if self.needs_entry() => Payload::default(),
             _ => return Ok(None),
         };
@@ -305,6 +309,7 @@ impl Prover {
         self.applied = applied;
         self.tail.retain(|write| write.index > index);
         self.links.applied(index);
+        self.neighbours.applied(index);
         if let (Phase::Beginning { has_anchors }, true) = (&self.phase, index >= self.last_change) {
             self.phase = Phase::Open { has_anchors: *has_anchors };
         }
@@ -318,6 +323,7 @@ impl Prover {
         if self.is_open() {
             self.confirm(self.last_write);
             self.change_lists(now, actions);
+            self.change_neighbours(now, actions);
             if self.links.unanchored().next().is_some() {
                 self.links.echo(self.echoed, actions);
             }
@@ -338,6 +344,7 @@ impl Prover {
             let for_all = self.last_change.min(through);
             self.links.send(lists_of(&self.history), (for_all, through, note), now, actions);
         }
+        self.tell_neighbours(now, actions);
     }
 
     /// When [`Self::advance`] or [`Self::next_entry`] has something to do, if nothing happens before.
@@ -351,7 +358,12 @@ impl Prover {
 
     /// For when the term is over.
     pub(super) fn abandon<C>(mut self, now: Instant, actions: &mut Vec<Action<C>>) {
+        self.hang_up(now, actions);
+    }
+
+    fn hang_up<C>(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
         self.links.follow(std::iter::empty(), now, actions);
+        self.neighbours.follow(std::iter::empty(), now, actions);
     }
 
     fn is_inherited(&self) -> bool {
@@ -359,7 +371,9 @@ impl Prover {
     }
 
     fn needs_entry(&self) -> bool {
-        self.has_changed || self.links.needs_entry(self.end)
+        self.has_changed
+            || self.links.needs_entry(self.end)
+            || self.neighbours.needs_entry(self.end)
     }
 
     /// The last write that a note would cover now.
@@ -381,6 +395,8 @@ impl Prover {
     fn follow_lists<C>(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
         let lists = lists_of(&self.history).chain(&self.order.witnesses);
         self.links.follow(lists.filter(|_| self.history.stop.is_none()), now, actions);
+        let neighbours = self.history.neighbours.iter().filter(|_| self.history.stop.is_none());
+        self.neighbours.follow(neighbours, now, actions);
     }
 
     fn confirm(&mut self, index: u64) {

@@ -1,10 +1,10 @@
 //! How a leader opens its shard: it hears the witnesses, and then stops or replays.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use keelhaul_model::defect::Defect;
-use keelhaul_model::note::{Doubt, Mark, Note, Stop, TailWrite, Witness};
+use keelhaul_model::note::{Doubt, Mark, Note, NoteReply, Stop, TailWrite, Witness};
 
 use super::links::Link;
 use super::tail::{self, Signer};
@@ -21,6 +21,9 @@ const STRAGGLERS: Duration = Duration::from_millis(100);
 /// A warm leader has Raft's proof too. It gives them so many times as long as the others have taken,
 /// and at least a tenth of the above. Most of that time is its own, spent on all the handshakes at once.
 const TIMES_THE_OTHERS: f32 = 1.25;
+/// How long a cold leader waits for neighbours that neither answer nor refuse. One that comes later still
+/// stops a shard that lacks its mark.
+const NEIGHBOURS: Duration = Duration::from_secs(1);
 /// Calls wait for an opening for this long. After that they are told why it has not ended.
 const USUAL_OPENING: Duration = Duration::from_millis(500);
 const MAX_DOUBTS: usize = 8;
@@ -33,6 +36,8 @@ pub(super) struct Inquiry {
     is_repeat: bool,
     /// The writes of the last reign that the witnesses have brought.
     tails: Vec<TailWrite>,
+    /// The marks that neighbours have brought, by their names. A tail may yet supply those writes.
+    confirmed: BTreeMap<String, Mark>,
     /// The nodes whose disks are said to be gone.
     pub(super) without: BTreeSet<String>,
 }
@@ -44,6 +49,7 @@ impl Inquiry {
             answered: now,
             is_repeat: false,
             tails: Vec::new(),
+            confirmed: BTreeMap::new(),
             without: BTreeSet::new(),
         }
     }
@@ -89,6 +95,14 @@ impl Prover {
         (now, wall_ms): (Instant, u64),
         actions: &mut Vec<Action<C>>,
     ) {
+        if let Some(member) = self.neighbours.hear(link, &heard, self.end, now)
+            && let Heard::Asked(NoteReply { note: Some(Note { mark: Some(mark), .. }), .. }) = heard
+        {
+            match &mut self.phase {
+                Phase::Asking(inquiry) => _ = inquiry.confirmed.insert(member, mark),
+                _ => _ = self.check(mark, &member, now, actions),
+            }
+        }
         let Some(node) = self.links.hear(link, &heard, self.end, now) else { return };
         match heard {
             Heard::Asked(reply) => {
@@ -117,14 +131,33 @@ impl Prover {
     ) -> bool {
         if self.history.lacks(&mark, self.applied.last_write) && !Defect::OldDiskVotes.is_planted()
         {
-            let own = self.history.tip(self.applied.last_write);
-            self.stop(format!(
-                "it is at write {} of reign {}, and lacks write {} of reign {}, which {witness} has seen",
-                own.write, own.reign, mark.write, mark.reign
-            ));
+            self.stop(self.describe_lack(mark, witness));
             self.follow_lists(now, actions);
         }
         self.history.stop.is_none()
+    }
+
+    fn describe_lack(&self, mark: Mark, witness: &str) -> String {
+        let own = self.history.tip(self.applied.last_write);
+        format!(
+            "it is at write {} of reign {}, and lacks write {} of reign {}, which {witness} has seen",
+            own.write, own.reign, mark.write, mark.reign
+        )
+    }
+
+    /// Whether it has heard enough to open. It stops instead if the tails do not reach a neighbour's mark.
+    pub(crate) fn is_cleared(&mut self, is_warm: bool, now: Instant) -> bool {
+        let (Phase::Asking(inquiry), true) = (&self.phase, self.may_begin(is_warm, now)) else {
+            return false;
+        };
+        let last = self.applied.last_write;
+        let last = tail::following(&inquiry.tails, last).last().map_or(last, |write| write.index);
+        if let Some((member, mark)) =
+            inquiry.confirmed.iter().find(|it| self.history.lacks(it.1, last))
+        {
+            self.stop(self.describe_lack(*mark, member));
+        }
+        self.is_asking()
     }
 
     pub(super) fn stop(&mut self, reason: String) {
@@ -172,7 +205,7 @@ impl Prover {
             || matches!(&self.phase, Phase::Asking(it) if it.without.contains(&node.name))
     }
 
-    pub(crate) fn may_begin(&self, is_warm: bool, now: Instant) -> bool {
+    fn may_begin(&self, is_warm: bool, now: Instant) -> bool {
         let Phase::Asking(inquiry) = &self.phase else { return false };
         let Inquiry { began, is_repeat, .. } = *inquiry;
         let all = |holds: fn(&Link) -> bool| {
@@ -180,8 +213,12 @@ impl Prover {
         };
         let is_proven = self.lists().all(|list| list.is_enough(|node| self.is_heard(node)))
             && (all(|link| link.was_tried) || now >= inquiry.stragglers_until(is_warm));
+        let awaits_neighbours = !self.has_rafts_proof(is_warm, is_repeat)
+            && now < began + NEIGHBOURS
+            && !self.has_tried_neighbours();
         let is_out_of_patience = all(|link| link.had_note.is_some()) || now >= began + PATIENCE;
         self.applied.position.index == self.end
+            && !awaits_neighbours
             && (is_proven || self.has_rafts_proof(is_warm, is_repeat) && is_out_of_patience)
     }
 
@@ -236,7 +273,7 @@ impl Prover {
 
     pub(super) fn reopen<C>(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
         self.phase = Phase::Asking(Inquiry { is_repeat: true, ..Inquiry::new(now) });
-        self.links.follow(std::iter::empty(), now, actions);
+        self.hang_up(now, actions);
         self.follow_lists(now, actions);
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use keelhaul_catalog::transport::Proof;
-use keelhaul_model::note::{self, Mark, Standing};
+use keelhaul_model::note::{self, Standing};
 
 use super::links::Link;
 use super::{Phase, Prover};
@@ -52,8 +52,7 @@ impl Prover {
             // Only the driver knows these two.
             broken_links: Vec::new(),
             creation: 0,
-            confirmed: (self.mark().filter(|_| self.confirmed >= self.last_change))
-                .map(|mark| Mark { write: mark.write.min(self.confirmed), ..mark }),
+            confirmed: self.confirmed_mark(),
             depends_on: self.history.depends_on.filter(|_| is_settled),
             doubts: self.history.doubts.clone(),
         }

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::remote::protocol::{self, Found, Query, Row, Span, Value};
+use keelhaul_model::note::KeptNote;
 use keelhaul_mux::{ClientStream, ServerStream};
 use keelhaul_shard::engine::{
     Database, Engine, Figures, Files, Log, Marks, Pledge, ReadError, Tenure, Tier,
@@ -42,6 +43,7 @@ struct State {
     log: MemoryLog,
     count: u64,
     pledge: Option<Pledge>,
+    notes: Vec<KeptNote>,
     marks: Marks,
     tenure: Tenure,
     flushed: Contents,
@@ -213,6 +215,14 @@ impl Log for DiskLog {
 
     fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError> {
         self.write(&[]).map(|()| lock(&self.0.state).pledge = Some(pledge))
+    }
+
+    fn notes(&self) -> Vec<KeptNote> {
+        lock(&self.0.state).notes.clone()
+    }
+
+    fn keep_notes(&self, notes: Vec<KeptNote>) -> Result<(), DiskError> {
+        self.write(&[]).map(|()| lock(&self.0.state).notes = notes)
     }
 
     fn recycle(&self) -> Result<(), DiskError> {
