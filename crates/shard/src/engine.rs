@@ -104,6 +104,12 @@ pub trait Log: LogReader + Files {
     /// Makes `pledge` durable.
     fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError>;
 
+    /// Has each later write leave its [count](Self::count) in the machine's memory, under this number.
+    fn keep_live_count(&self, run: u64) -> io::Result<()>;
+
+    /// Removes such a count, and gives it.
+    fn take_live_count(&self, run: u64) -> Option<u64>;
+
     /// Those that it keeps for other shards.
     fn notes(&self) -> Vec<KeptNote>;
 
@@ -165,7 +171,7 @@ pub struct Marks {
     pub(crate) by_member: BTreeMap<u64, u64>,
 }
 
-/// What a member that stops keeps in its log.
+/// What a member keeps in its log, so that its next run can tell that log from an old copy.
 #[derive(Clone, Copy, PartialEq, prost::Message)]
 pub struct Pledge {
     #[prost(uint64, tag = "1")]

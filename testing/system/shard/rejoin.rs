@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::one_minute::{eventually, eventually_some};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
@@ -262,7 +262,7 @@ async fn an_override_goes_on_without_dead_members_once(size: usize) {
     let (restarted, dead) = (order[1], &order[size / 2 + 1..]);
     shard.kill(dead);
     ledger.save(20).await;
-    shard.kill(&[restarted]);
+    shard.cut_power(&[restarted]);
     // This one is made before the wait, so it is no answer to it.
     shard.members[restarted].override_wait();
     shard.launch(&[restarted]);
@@ -427,6 +427,50 @@ async fn p1_f_three_with_one_dead_take_a_clean_restart_but_not_the_same_disk_twi
     for _ in 0..2 {
         shard.stay_silent(&[restarted], NEEDS_MEMBERS).await;
     }
+    shard.bring_back(&[2]).await;
+    ledger.verify(&shard).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_f_three_with_one_dead_ride_out_crashes_but_take_no_copy_from_before_one() {
+    let (mut shard, ledger, crashed, _) = with_one_dead().await;
+    for index in [crashed, 0] {
+        shard.kill(&[index]);
+        shard.bring_back(&[index]).await;
+        ledger.save(20).await;
+    }
+
+    shard.copy_disk_and_kill(crashed, &[]);
+    ledger.save(20).await;
+    shard.kill(&[crashed]);
+    shard.members[crashed].swap_disk(Old);
+    shard.launch(&[crashed]);
+    for _ in 0..2 {
+        shard.stay_silent(&[crashed], NEEDS_MEMBERS).await;
+    }
+    shard.bring_back(&[2]).await;
+    ledger.verify(&shard).await;
+}
+
+/// The member runs on another machine for a while. The first still has its old folder, and its count.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_a_machine_does_not_vouch_for_a_member_that_has_run_elsewhere_since() {
+    let mut shard = Shard::start(3, "").await;
+    let ledger = Ledger::new(&shard);
+    let file = eventually_some("it counts", async || shard.members[0].live_count()).await;
+    ledger.save(20).await;
+    shard.kill(&[0]);
+    shard.members[0].keep_old_disk();
+    let on_first_machine = file.with_extension("first");
+    std::fs::rename(&file, &on_first_machine).unwrap();
+    shard.bring_back(&[0]).await;
+    ledger.save(20).await;
+
+    shard.cut_power(&[0, 2]);
+    shard.members[0].swap_disk(Old);
+    std::fs::rename(on_first_machine, file).unwrap();
+    shard.launch(&[0]);
+    shard.stay_silent(&[0], NEEDS_MEMBERS).await;
     shard.bring_back(&[2]).await;
     ledger.verify(&shard).await;
 }

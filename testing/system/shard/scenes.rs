@@ -61,6 +61,17 @@ impl Shard {
         }
     }
 
+    /// Kills them, and removes what they have left in the machine's memory.
+    pub(crate) fn cut_power(&mut self, indexes: &[usize]) {
+        let mut files = Vec::new();
+        for member in indexes.iter().map(|index| &self.members[*index]) {
+            crate::snapshots::freeze(member);
+            files.extend(member.live_count());
+        }
+        self.kill(indexes);
+        files.iter().for_each(|file| fs::remove_file(file).unwrap());
+    }
+
     pub(crate) fn launch(&mut self, indexes: &[usize]) {
         indexes.iter().for_each(|index| self.members[*index].start());
     }
@@ -154,6 +165,13 @@ impl Member {
             fs::create_dir_all(target.parent().unwrap()).unwrap();
             fs::copy(file, target).unwrap();
         }
+    }
+
+    /// The file in the machine's memory in which its process counts its writes.
+    pub(crate) fn live_count(&self) -> Option<PathBuf> {
+        let open = fs::read_dir(format!("/proc/{}/fd", self.pid())).unwrap();
+        let mut files = open.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+        files.find(|file| file.to_string_lossy().starts_with("/dev/shm/keelhaul-count-"))
     }
 
     /// Puts it on its old disk, and keeps the present one in that one's place. It must be stopped.

@@ -11,6 +11,7 @@ use prost::Message;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
+use super::live_count::LiveCount;
 use super::log_files::LogFiles;
 use super::sync_count::SyncCount;
 use crate::engine::{Files, Log, Pledge};
@@ -212,6 +213,14 @@ impl Log for DiskLog {
 
     fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError> {
         self.write_batch(|batch| batch.put(GROUP, PLEDGE_KEY.to_vec(), pledge.encode_to_vec()))
+    }
+
+    fn keep_live_count(&self, run: u64) -> std::io::Result<()> {
+        LiveCount::create(run).map(|live| self.0.sync_count.lock().live = Some(live))
+    }
+
+    fn take_live_count(&self, run: u64) -> Option<u64> {
+        LiveCount::take(run)
     }
 
     fn notes(&self) -> Vec<KeptNote> {

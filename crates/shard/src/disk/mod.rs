@@ -1,6 +1,7 @@
 //! A member's files: the Raft log in raft-engine, and the store in RocksDB.
 
 mod folder;
+mod live_count;
 mod log;
 mod log_files;
 mod log_format;

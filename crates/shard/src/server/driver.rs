@@ -10,6 +10,7 @@ use keelhaul_node::Shutdown;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::pledge::leave_with_machine;
 use super::witnesses::Witnesses;
 use super::{Event, INBOX_EVENTS, Member, Run};
 use crate::engine::{Database, Engine, Log};
@@ -23,13 +24,18 @@ const OWN_REPLIES: usize = 2;
 pub(super) struct Driver<E: Engine> {
     run: Arc<Run<E>>,
     member: Member<E>,
-    writer: std::sync::mpsc::SyncSender<LogWrite>,
+    writer: std::sync::mpsc::SyncSender<Chore>,
+    /// Once it has caught up, it is to leave a [pledge](super::pledge) with its machine.
+    owes_pledge: bool,
     /// The task that is copying another member's store.
     copying: Option<AbortOnDropHandle<()>>,
     /// How many copies have failed. Each next one is asked of another member.
     failed_copies: u64,
     witnesses: Witnesses,
 }
+
+/// A write to the log, and the run whose pledge is to follow it, if any.
+type Chore = (LogWrite, Option<u64>);
 
 impl<E: Engine> Driver<E> {
     pub(super) fn new(run: Arc<Run<E>>, member: Member<E>) -> Result<Self, DiskError> {
@@ -39,6 +45,7 @@ impl<E: Engine> Driver<E> {
         let thread = std::thread::Builder::new().name("catalog-log".into());
         thread.spawn(move || write_log(&log, &writes, &inbox, |took| syncs.observe(took)))?;
         Ok(Self {
+            owes_pledge: run.server.settings.size == 3,
             run,
             member,
             writer,
@@ -176,13 +183,16 @@ impl<E: Engine> Driver<E> {
 
     fn act(&mut self, mut is_idle: bool) -> Result<(), DiskError> {
         let mut answers = Vec::new();
+        let may_pledge = self.owes_pledge && self.member.status().waiting.is_none();
         for action in self.member.take_actions() {
             is_idle &= matches!(action, Action::Answer(..));
             match action {
                 Action::Send(to, message) => self.run.peers.send(to, message),
                 // If the thread has ended, its error is in the inbox.
                 Action::Write(write) => {
-                    if let Err(std::sync::mpsc::TrySendError::Full(_)) = self.writer.try_send(write)
+                    let pledges = may_pledge && std::mem::take(&mut self.owes_pledge);
+                    let chore = (write, pledges.then(|| self.run.tallies.own_run()));
+                    if let Err(std::sync::mpsc::TrySendError::Full(_)) = self.writer.try_send(chore)
                     {
                         return Err(DiskError::Failed("writes to the log do not end".into()));
                     }
@@ -240,15 +250,18 @@ impl<E: Engine> Drop for Driver<E> {
 /// Writes what has queued while the last sync was under way, until the driver ends.
 fn write_log<E: Engine>(
     log: &E::Log,
-    writes: &std::sync::mpsc::Receiver<LogWrite>,
+    writes: &std::sync::mpsc::Receiver<Chore>,
     inbox: &mpsc::Sender<Event<E>>,
     observe: impl Fn(f64),
 ) {
     let mut next = None;
     while let Some(first) = next.take().or_else(|| writes.recv().ok()) {
-        let batch: Vec<_> = std::iter::once(first).chain(writes.try_iter()).collect();
+        let (batch, pledges): (Vec<_>, Vec<_>) =
+            std::iter::once(first).chain(writes.try_iter()).collect();
         let (began, last) = (Instant::now(), batch.last().map_or(0, |write| write.number));
-        if let Err(error) = log.write(&batch) {
+        let pledge =
+            |()| pledges.into_iter().flatten().try_for_each(|run| leave_with_machine(log, run));
+        if let Err(error) = log.write(&batch).and_then(pledge) {
             let _ = inbox.blocking_send(Event::Failed(error));
             return;
         }

@@ -202,6 +202,7 @@ impl Server {
         let result = task::spawn_on(self.threads.raft.clone(), driver).await;
         let result = result.expect("a member cannot go on after its driver has panicked");
         tasks.shutdown().await;
+        run.log.take_live_count(run.tallies.own_run());
         if result.is_ok() && !shutdown.is_cancelled() {
             drop(links);
             return Holdings::of(&run, &stop).serve_retired(shutdown).await;

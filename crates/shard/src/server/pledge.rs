@@ -1,23 +1,39 @@
-//! The two ways in which a member can know that its disk is not an old copy.
+//! The three ways in which a member can know that its disk is not an old copy.
 //!
 //! - Its last run was in this process, and the log still has as many writes as that run synced.
 //! - It is one of three, and when it last stopped it left a random *pledge* in its log and with one
 //!   other member. That member gives it back once, and forgets it if it hears that a later run has
 //!   started. Every run needs either the pledge or a reply from that member before it may promise
 //!   anything. So if the pledge is still there, nothing has been promised since it was written.
+//! - It is one of three, and its process has crashed. That run left its number in the log, and the count
+//!   of its writes in the machine's memory. A later run has either removed that count, or needed both
+//!   other members. And one of those says that it has heard of none.
 //!
-//! A crash leaves no pledge, and nothing else can tell the disk of a machine that has crashed from
-//! an earlier copy of it.
+//! A machine that loses power leaves none of these, and its disk cannot be told from an earlier copy.
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use keelhaul_catalog::transport::remote::protocol::{Operation, Request};
 use tokio::time::timeout;
 
 use super::peers::Purpose;
 use super::{Run, blocking};
 use crate::engine::{Engine, Log, Pledge};
-use crate::member::MemberId;
+use crate::member::{DiskError, MemberId};
+
+/// The holder of the third kind of pledge. No member has this number.
+const MACHINE: u64 = 0;
+
+/// For a log that has all that its member has ever promised.
+pub(super) fn leave_with_machine(log: &impl Log, run: u64) -> Result<(), DiskError> {
+    if let Err(error) = log.keep_live_count(run) {
+        tracing::warn!(%error, "cannot use /dev/shm, so after a crash this member will need both others");
+        return Ok(());
+    }
+    log.keep_pledge(Pledge { holder: MACHINE, token: run })
+}
 
 impl<E: Engine> Run<E> {
     /// For a member that has forgotten nothing, and whose driver has ended.
@@ -37,6 +53,12 @@ impl<E: Engine> Run<E> {
     /// Must come before this run says anything else, since that would void the pledge.
     pub(super) async fn redeem_pledge(&self) -> bool {
         let Some(Pledge { holder, token }) = self.log.pledge() else { return false };
+        if holder == MACHINE {
+            let ask = |peer| self.ask(peer, Operation::IsLastRun(token));
+            let answers = FuturesUnordered::from_iter(self.server.settings.peers().map(ask));
+            return self.log.take_live_count(token).is_some_and(|count| self.log.count() >= count)
+                && answers.any(std::future::ready).await;
+        }
         let holder = self.server.settings.peers().find(|id| id.0 == holder);
         let Some(holder) = holder else { return false };
         self.ask(holder, Operation::RedeemPledge(token)).await

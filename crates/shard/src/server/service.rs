@@ -122,6 +122,9 @@ impl<E: Engine> Service for Run<E> {
             (Some(Operation::RedeemPledge(token)), Caller::Member(id, ..)) => {
                 Ok(self.verdict(self.server.pledges.take(*id) == Some(*token)))
             }
+            (Some(Operation::IsLastRun(run)), Caller::Member(id, ..)) => {
+                Ok(self.verdict(self.tallies.last_run(*id) == Some(*run)))
+            }
             (Some(Operation::Subscribe(())), Caller::Writer(_)) => {
                 // It joins first, since the driver dismisses subscribers after the leader changes.
                 let subscriber = self.subscribers.join();

@@ -65,12 +65,25 @@ struct Peer {
     /// In the order in which they were first heard.
     runs: VecDeque<Count>,
     last_heard: Option<Count>,
+    /// What `received` was when it last heard another run than that one.
+    changed_at: u64,
+    /// That run has answered since then, so its words are not the late ones of an earlier run.
+    is_last: bool,
 }
 
 impl Tallies {
     pub(super) fn new(log_writes: u64) -> Self {
         let start = Count { run: rand::random(), began: log_writes, received: 0 };
         Self { start, peers: Mutex::default() }
+    }
+
+    pub(super) fn own_run(&self) -> u64 {
+        self.start.run
+    }
+
+    /// The run of a member that is known to have outlived every other that was heard.
+    pub(super) fn last_run(&self, of: MemberId) -> Option<u64> {
+        Some(self.peers.lock().get(&of).filter(|peer| peer.is_last)?.last_heard?.run)
     }
 
     pub(super) fn to_send(&self, to: MemberId) -> Tally {
@@ -88,6 +101,11 @@ impl Tallies {
     pub(super) fn judge(&self, from: MemberId, Tally { own: theirs, yours }: Tally) -> Verdict {
         let mut peers = self.peers.lock();
         let peer = peers.entry(from).or_default();
+        if peer.last_heard.is_none_or(|last| last.run != theirs.run) {
+            (peer.changed_at, peer.is_last) = (peer.received, false);
+        }
+        peer.is_last |=
+            yours.is_some_and(|own| own.run == self.start.run && own.received > peer.changed_at);
         let known = peer.hear(theirs);
         match yours {
             Some(own) if own.run != self.start.run => Verdict::Ignore,
@@ -150,7 +168,9 @@ mod tests {
         let (earlier, later, other) = (Tallies::new(5), Tallies::new(9), Tallies::new(5));
         talk(&later, &other);
         send(&earlier, &other);
+        assert_eq!(other.last_run(PEER), None);
         assert_eq!(send(&other, &later), Verdict::Ignore);
         talk(&later, &other);
+        assert_eq!(other.last_run(PEER), Some(later.own_run()));
     }
 }

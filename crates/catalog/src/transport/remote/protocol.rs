@@ -63,7 +63,7 @@ pub struct Request {
     #[prost(bool, tag = "2")]
     pub relay: bool,
     /// With none, the member only gives its status.
-    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 8, 9, 16, 17")]
+    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 8, 9, 16, 17, 18")]
     pub operation: Option<Operation>,
     /// The latest that the caller has been given. A shard that lacks it stops.
     #[prost(message, optional, tag = "14")]
@@ -132,6 +132,10 @@ pub enum Operation {
     /// the member can reach.
     #[prost(message, tag = "17")]
     Reach(keelhaul_model::note::WitnessList),
+    /// Among members only: the response has one empty answer if this is the caller's last run to have
+    /// been heard.
+    #[prost(fixed64, tag = "18")]
+    IsLastRun(u64),
 }
 
 /// The credit that each end of a [subscription's](Operation::Subscribe) stream keeps open.

@@ -36,6 +36,8 @@ const ROWS_PER_FILE: usize = 16;
 pub(crate) struct CatalogDisk {
     pub(super) device: Device,
     state: Arc<Mutex<State>>,
+    /// By run. They are in the machine's memory, so every copy of the disk sees the latest.
+    live_counts: Arc<Mutex<BTreeMap<u64, u64>>>,
 }
 
 #[derive(Clone, Default)]
@@ -43,6 +45,7 @@ struct State {
     log: MemoryLog,
     count: u64,
     pledge: Option<Pledge>,
+    counted_run: Option<u64>,
     notes: Vec<KeptNote>,
     marks: Marks,
     tenure: Tenure,
@@ -78,7 +81,7 @@ struct MarksByMember {
 
 impl CatalogDisk {
     pub(super) fn empty(device: Device) -> Self {
-        Self { device, state: Arc::default() }
+        Self { device, state: Arc::default(), live_counts: Arc::default() }
     }
 
     /// The disk of a member of a shard that has never run. Once a shard has been removed, a new one
@@ -95,7 +98,7 @@ impl CatalogDisk {
 
     pub(super) fn after_power_cut(&self) -> Self {
         let state = lock(&self.state).clone();
-        Self { device: self.device.clone(), state: Arc::new(state.into()) }
+        Self { state: Arc::new(state.into()), ..self.clone() }
     }
 
     /// Stands for the file `proceed-without-proof`.
@@ -202,6 +205,9 @@ impl Log for DiskLog {
             lock(&self.0.state).count += u64::from(!fails);
         }
         self.0.device.wait(0.5);
+        if let State { counted_run: Some(run), count, .. } = *lock(&self.0.state) {
+            lock(&self.0.live_counts).insert(run, count);
+        }
         if fails { Err(DiskError::Failed("the log cannot be synced".into())) } else { Ok(()) }
     }
 
@@ -215,6 +221,17 @@ impl Log for DiskLog {
 
     fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError> {
         self.write(&[]).map(|()| lock(&self.0.state).pledge = Some(pledge))
+    }
+
+    fn keep_live_count(&self, run: u64) -> io::Result<()> {
+        lock(&self.0.state).counted_run = Some(run);
+        Ok(())
+    }
+
+    /// The machine may have lost power since.
+    fn take_live_count(&self, run: u64) -> Option<u64> {
+        lock(&self.0.state).counted_run.take_if(|it| *it == run);
+        lock(&self.0.live_counts).remove(&run).filter(|_| kernel::chance(0.8))
     }
 
     fn notes(&self) -> Vec<KeptNote> {
