@@ -20,7 +20,6 @@ use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::metrics::Kind;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
 const PARALLEL_QUESTIONS: usize = 128;
@@ -32,8 +31,7 @@ pub(crate) enum Lease {
     Either,
     /// The root shard, which alone knows of every revocation.
     Root,
-    /// Half of the storage nodes or of their domains, since the root may itself have been abandoned. Only writes need it, so
-    /// that last copies can be read.
+    /// Half of the storage nodes or of their domains, since the root may itself have been abandoned.
     Storage,
 }
 
@@ -141,19 +139,19 @@ impl Contact {
     }
 
     /// Comes before each request of a client's, and again before the commit of an upload.
-    pub(crate) async fn check(&self, kind: Kind) -> Result<(), Error> {
-        let verdict = self.0.borrow().verdict(kind);
+    pub(crate) async fn check(&self) -> Result<(), Error> {
+        let verdict = self.0.borrow().verdict();
         match verdict {
             Some(verdict) => verdict.map_err(|error| *error),
-            None => Box::pin(self.await_verdict(kind)).await,
+            None => Box::pin(self.await_verdict()).await,
         }
     }
 
     /// The gateway may only have been paused, or its clock set, so the next question decides.
-    async fn await_verdict(&self, kind: Kind) -> Result<(), Error> {
+    async fn await_verdict(&self) -> Result<(), Error> {
         let mut states = self.0.subscribe();
         loop {
-            if let Some(verdict) = states.borrow_and_update().verdict(kind) {
+            if let Some(verdict) = states.borrow_and_update().verdict() {
                 return verdict.map_err(|error| *error);
             }
             // `self` holds the sender, so the wait cannot fail.
@@ -247,16 +245,13 @@ impl State {
         self.terms[lease as usize].is_over
     }
 
-    /// Whether such a request may be served, if that is known. The error is boxed, since every parked
+    /// Whether a request may be served, if that is known. The error is boxed, since every parked
     /// stream has room for this.
-    fn verdict(&self, kind: Kind) -> Option<Result<(), Box<Error>>> {
+    fn verdict(&self) -> Option<Result<(), Box<Error>>> {
         if self.is_replaced {
             return Some(Err(Error::new(ErrorKind::Unavailable, REPLACED).into()));
         }
-        let needed = match kind.may_write() {
-            true => &[Lease::Either, Lease::Root, Lease::Storage][..],
-            false => &[Lease::Either, Lease::Root],
-        };
+        let needed = [Lease::Either, Lease::Root, Lease::Storage];
         match needed.iter().find(|lease| self.is_over(**lease)) {
             Some(lease) => Some(Err(lease.refusal().into())),
             None => needed.iter().all(|lease| self.is_fresh(*lease)).then_some(Ok(())),
@@ -346,19 +341,20 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn p1_h_a_gateway_that_has_just_started_takes_no_write_until_storage_has_answered() {
+    async fn p1_h_a_gateway_that_has_just_started_serves_nobody_until_storage_has_answered() {
         let contact = Contact::new();
-        assert!(contact.check(Kind::Put).now_or_never().is_none());
+        assert!(contact.check().now_or_never().is_none());
         contact.renew(Lease::Storage, Moment::now());
-        assert!(contact.check(Kind::Put).await.is_ok());
+        assert!(contact.check().await.is_ok());
     }
 
     #[tokio::test]
     async fn p1_h_a_gateway_whose_monotonic_clock_stood_still_waits_for_a_new_answer() {
         let (contact, before) = (Contact::new(), Moment(Instant::now(), now_ms() - 60_000));
-        assert!(contact.check(Kind::Get).await.is_ok());
+        contact.renew(Lease::Storage, Moment::now());
+        assert!(contact.check().await.is_ok());
         contact.renew(Lease::Either, before);
-        let mut check = Box::pin(contact.check(Kind::Get));
+        let mut check = Box::pin(contact.check());
         assert!((&mut check).now_or_never().is_none());
         contact.renew(Lease::Either, Moment::now());
         assert!(check.await.is_ok());

@@ -85,7 +85,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
                 rewritten = rewrite(call, &write, id, layout, sum) => rewritten?,
                 error = reading.keep(call) => return Err(error),
             };
-            call.gateway.contact.check(call.activity.kind()).await?;
+            call.gateway.contact.check().await?;
             let copied_from = if info.versioned { info.id() } else { 0 };
             let (metadata, tag) = (copy.metadata.or(info.metadata), copy.tag.or(info.tag));
             // An attempt that has been overtaken never commits, and may wait for a client.

@@ -78,7 +78,7 @@ pub(crate) fn put(call: Call<'_>, mut put: Box<Put>) -> impl Future<Output = Ans
                 let (layout, ()) =
                     tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
                 let layout = layout?;
-                call.gateway.contact.check(call.activity.kind()).await?;
+                call.gateway.contact.check().await?;
                 if lost::has_known_holes(call, &layout).await {
                     return Err(Error::new(
                         ErrorKind::Unavailable,

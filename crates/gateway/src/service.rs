@@ -52,7 +52,7 @@ impl Call<'_> {
             }
             _ => Step::Write,
         };
-        self.gateway.contact.check(self.activity.kind()).await?;
+        self.gateway.contact.check().await?;
         self.gateway.cpu.admit(self.context, step).await
     }
 

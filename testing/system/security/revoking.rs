@@ -264,7 +264,7 @@ async fn s_6_a_revocation_waits_for_a_shard_that_holds_the_writes_of_a_gateway_t
 
 /// Each side may have been given up by a recovery of the other.
 #[test]
-fn s_6_a_gateway_stops_serving_without_the_root_and_stops_writing_without_half_of_the_storage() {
+fn s_6_a_gateway_stops_serving_without_the_root_or_without_half_of_the_storage() {
     Lab::run(Cluster::builder().caching().gateways(2).storage(5).catalog_shards(2), |lab| {
         Runtime::new().unwrap().block_on(async {
             let token = mint(lab, &[]);
@@ -294,9 +294,11 @@ fn s_6_a_gateway_stops_serving_without_the_root_and_stops_writing_without_half_o
             };
             eventually_within(Duration::from_secs(150), "both stop", have_stopped).await;
             assert!(!is_served(&rootless).await);
-            eventually("reads go on beside the root", async || is_served(&rooted).await).await;
+            assert!(!is_served(&rooted).await);
+            rooted.create_bucket("unseen").await.unwrap_err();
             lab.network().heal();
             for client in [&rootless, &rooted] {
+                eventually("it reads again", async || is_served(client).await).await;
                 eventually("it writes again", async || delete(client).await.is_ok()).await;
             }
         });

@@ -39,11 +39,6 @@ pub(super) const KINDS: [&str; 13] = [
 ];
 
 impl Kind {
-    /// Whether it may change an object.
-    pub(crate) fn may_write(self) -> bool {
-        matches!(self, Self::Put | Self::Copy | Self::Delete | Self::Multipart)
-    }
-
     pub(crate) fn of(operation: &Operation) -> Self {
         match operation {
             Operation::Put(_) => Self::Put,

@@ -83,11 +83,13 @@ impl Rollbacks<'_> {
         [island, domains.concat()].concat()
     }
 
-    /// Nothing can stop an island that has most of some shard, and the root or half of the storage nodes.
+    /// Nothing can stop an island that has most of the root, and half of the storage nodes or domains.
     fn may_serve_alone(&self, island: &[Rc<Machine>]) -> bool {
         let (shards, storage) = (self.world.shards(), self.world.with_role(Some(Role::Storage)));
         let has_half = 2 * storage.iter().filter(|it| has(island, it)).count() >= storage.len();
-        is_most(&shards[0], island) || has_half && shards.iter().any(|it| is_most(it, island))
+        let domains = self.domains();
+        let own_domains = domains.iter().filter(|it| has(island, &it[0])).count();
+        is_most(&shards[0], island) && (has_half || 2 * own_domains >= domains.len())
     }
 
     /// Without an `exposure`, no disk has lost anything.
