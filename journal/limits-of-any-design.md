@@ -18,7 +18,9 @@ that came after it.
 
 ## One dead and one crashed
 
-In one run a member crashes, and comes back with its disk. In the other it comes back with an old copy, and its
+[A crash of the process alone is mended](bugs/three-down-after-one-crash.md). What is left is a machine that loses its memory.
+
+In one run a member loses power, and comes back with its disk. In the other it comes back with an old copy, and its
 later writes are also on the dead member but not on the third. The two that run cannot tell which. Serving in the
 second would let a node vote before it has caught up. Notes now [cover every write that was read](bugs/version-that-was-read-vanishes.md),
 so this is no longer a proof. But the two ways that we have thought through each break a promise, and neither was built.
@@ -28,7 +30,10 @@ so this is no longer a proof. But the two ways that we have thought through each
 | The two go on, and the notes judge. That is the override, made automatic. | With one old disk the shard then stops, and stays so when the third returns, as `p1_h_old_copies_do_not_overwrite_the_member_that_has_their_lost_writes` shows. Today it needs no operator. To ask the notes before the vote would mend that. But changes of the cluster map are answered without notes, so one old disk could still undo one, and have its epoch issued twice. Nor do notes record votes. |
 | While the third is away, each of the two pledges to act only with the other. | They must then both release the third. If a partition moves from it to one of them, a sound majority is down. And it does not help when both faults come at once. |
 
-What is left to try is a note for every term and every change of the map, with the notes asked before the vote.
+A note for every change of the map would not do, since the map is how dead storage nodes are replaced. Let the third member be cut off and
+the storage nodes be down, while the other two change the map. One of those dies, and the other returns on a copy from before. All that then
+answers is as it would be had nothing changed. So the root must wait, unless such a change needs all three members. That argument does not
+cover other shards, for which notes of terms and fences could still be tried.
 
 ## Every disk is equally old
 
@@ -39,16 +44,20 @@ So only something that the copies leave out can tell, and it must have been writ
 
 | Such a witness | Why it is no fix |
 |---|---|
-| Other shards, or a disk for each gateway | It would notice the test's case, which spares the root. With those disks copied too, the runs are alike again. |
+| Other shards, or a disk for each gateway | [Other shards now do notice](bugs/old-shard-passes-beside-a-sound-root.md). With their disks copied too, the runs are alike again. |
 | The wall clock | A power cut may last as long as the copies are old. |
 | An operator's consent after a full stop | The cluster must start with no operator. |
 | A TPM's counter, or a second site | Not every cluster has one, and a virtual machine's snapshot includes its TPM. |
 
+The same goes for a disk that does not answer. A shard must start while one failure domain and any other shard are down, so if only those
+know better, it serves until one of them returns.
+
 ## An island
 
-A part that has the root shard, and hears from nothing else, is in the state of a
-cluster that has lost the rest for good. That one must serve reads, and [writes if it has half of the storage nodes](bugs/island-serves-after-the-network-mends.md). No message can tell it of a recovery, since none
-arrives. What a recovery can do is replace the token key, so that no client is served by both.
+Cut a cluster of three machines into two and one. The two are in the state of a cluster that has lost one machine, which must serve (P1.f).
+The one is in the state of a cluster that has lost two for good, and its operator must be able to recover what it has. No message passes, so
+both happen. Only the operator can know better, and must name what is abandoned. [Every island without the root and half of the storage
+nodes stops](bugs/island-with-the-root-serves-reads.md). What a recovery can do is replace the token key, so that no client is served by both.
 
 We tried to close the narrower case too, of a gateway whose clocks stand still. [The guarantees](../docs/spec/guarantees.md#islands)
 say why only a question beside every request could.

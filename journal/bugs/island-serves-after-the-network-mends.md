@@ -1,6 +1,6 @@
 # An island served on after the network had mended
 
-**Status:** fixed, but for an island that has the root shard and is still cut off.
+**Status:** fixed, but for an island that has the root shard and is still cut off. [A later fix](island-with-the-root-serves-reads.md) narrows that.
 
 **How it showed.** An independent test of the admitted limits abandoned the root, a gateway and two of five storage nodes. Half a
 minute after they could reach the others again, the old gateway gave stale reads and confirmed a put.

@@ -68,6 +68,6 @@ meanwhile, but the old copy serves. That [the keeper collected by it](keeper-col
 [it served until a keeper ran](old-shard-serves-until-a-keeper-compares-it.md), have since been fixed.
 
 This is [a known issue](../../README.md#known-issues). Its test is expected to fail:
-`testing/known-bugs/promises/old-shard-passes-if-storage-is-as-old.py`.
+`testing/known-bugs/promises/old-shard-passes-if-every-disk-is-as-old.py`.
 
 **Topic:** In the catalog.

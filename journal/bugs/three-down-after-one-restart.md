@@ -24,7 +24,6 @@ took one. The script is right on the release program.
 **Cost.** A clean stop and the next start each make one request of another member, and wait a second
 for one that hangs.
 
-**Still open.** The wait after a crash is [a known issue](../../README.md#known-issues), which
-`testing/known-bugs/promises/three-wait-after-a-crash-beside-a-dead-member.py` shows.
+The wait after a crash has [an entry of its own](three-down-after-one-crash.md).
 
 **Topic:** In the catalog.

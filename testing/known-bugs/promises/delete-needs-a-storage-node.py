@@ -1,5 +1,4 @@
-"""A delete ends as unknown while no storage node can take its mark, though its shard is well. The
-simulator requires that it succeeds, and so fails for some of its clusters with one storage node."""
+"""A delete ends as unknown while no storage node can take its note, though its shard is well."""
 
 from scene import main, need, start
 

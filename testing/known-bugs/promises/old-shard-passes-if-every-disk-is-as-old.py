@@ -1,7 +1,7 @@
-"""A shard on old copies passes for sound, if the storage nodes are put on copies as old, and the
-gateways have restarted.
+"""A shard on old copies passes for sound, if the other shards and the storage nodes are put on copies
+as old, and the gateways have restarted.
 
-With --control the storage nodes keep their disks, and the loss is noticed.
+With --control the root keeps its disks, and the loss is noticed.
 """
 
 import asyncio
@@ -14,13 +14,18 @@ SAVED = 20
 
 async def scene(farm):
     start(farm, "copies")
-    keepers, members = farm.all("keeper"), farm.shard(1)
+    keepers, members = (
+        farm.all("keeper"),
+        farm.shard(1) if "--control" in sys.argv else farm.all("catalog"),
+    )
     witnesses = farm.all("gateway")
-    storage = [] if "--control" in sys.argv else farm.all("storage")
+    storage = farm.all("storage")
     for number in range(SAVED):
         need(farm.run("cp", __file__, f"kh://media/{number}").returncode == 0, "a put fails")
     for node in keepers:
         node.kill()
+    # The copies are taken one by one, so the last notes must have arrived.
+    await asyncio.sleep(2)
     for node in members + storage:
         node.snapshot()
     for number in range(SAVED):
