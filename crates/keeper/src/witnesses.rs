@@ -50,7 +50,11 @@ async fn tend(
     };
     let wanted = witnesses_of(map, id, is_dead);
     let has_it = standing.witnesses.as_ref().is_some_and(|list| list.nodes == wanted.nodes);
-    if standing.phase() == Phase::Stopped
+    // A root gets its list before its map, so this one has been created again. With a list it would
+    // answer that there are no buckets.
+    let is_impostor = id == ShardId(0) && standing.witnesses.is_none() && !standing.is_inherited;
+    if is_impostor
+        || standing.phase() == Phase::Stopped
         || has_it && !standing.is_changing && standing.problem.is_empty()
     {
         return Ok(standing);
@@ -74,11 +78,11 @@ async fn tend(
     Ok(catalog.order(id, order, ROUND).await?)
 }
 
-/// A root that has no list holds no election, so every keeper sees to its first. Never returns.
+/// An upgraded root that has no list holds no election, so every keeper sees to its first. Never returns.
 pub(crate) async fn enlist_root(keeper: &Keeper) {
     loop {
         let root = keeper.catalog.order(ShardId(0), Order::default(), ROUND).await;
-        if root.is_ok_and(|it| it.witnesses.is_none() && it.phase() != Phase::Stopped) {
+        if root.is_ok_and(|it| it.is_inherited && it.phase() != Phase::Stopped) {
             let survey = Survey::take(&keeper.storage, keeper.map(), &Status::default()).await;
             tend_all(keeper, &survey, &HashMap::new()).await;
         }

@@ -14,7 +14,12 @@ const LOST: &str = "has served under one";
 fn replace_root_shard(cluster: &Cluster) {
     let nodes = cluster.nodes();
     nodes.iter().filter(|node| node.role != "gateway").for_each(|node| cluster.kill(&node.name));
-    for member in nodes.iter().filter(|node| node.role == "catalog") {
+    create_root_again(cluster);
+}
+
+/// Its members must be down.
+fn create_root_again(cluster: &Cluster) {
+    for member in cluster.nodes().iter().filter(|node| node.role == "catalog") {
         fs::rename(&member.data_dir, member.data_dir.with_extension("aside")).expect("a rename");
         let config = member.log.with_file_name("config.toml");
         let created =
@@ -63,6 +68,18 @@ fn p1_b_an_empty_root_shard_gets_no_new_map_and_costs_no_chunk() {
     cluster.start_all();
     cluster.wait_exact();
     cluster.verify();
+}
+
+#[test]
+fn p4_h_a_root_that_is_created_again_beside_running_keepers_answers_nothing() {
+    let cluster = Harness::start(Cluster::builder());
+    cluster.names("catalog").iter().for_each(|member| cluster.kill(member));
+    create_root_again(&cluster);
+    let client = cluster.client.with_timeout(Duration::from_secs(5));
+    cluster.runtime.block_on(async {
+        let (list, made) = tokio::join!(client.list_buckets(), client.create_bucket("lost"));
+        assert!(list.is_err() && made.is_err(), "{list:?}, {made:?}");
+    });
 }
 
 #[test]
