@@ -294,6 +294,7 @@
 - [An `Idempotency-Key` was unknown at another front](bugs/idempotency-key-unknown-at-another-front.md).
 - [Access keys that nobody used took all of a front's memory](bugs/idle-access-keys-fill-a-front.md).
 - [An island served on after the network had mended](bugs/island-serves-after-the-network-mends.md).
+- [An island that had the root served reads, and changed buckets](bugs/island-with-the-root-serves-reads.md).
 - [The keyed removal of a locked version ended as unknown, for ever](bugs/keyed-removal-of-a-locked-version-is-unknown.md).
 - [A large flush was read once for each follower](bugs/large-flush-is-read-once-for-each-follower.md).
 - [The delayed first attempt of an S3 delete erased a newer put](bugs/late-s3-delete-erases-a-newer-put.md).
@@ -401,6 +402,7 @@
 - [A gateway that was cut off with a storage node went on using a forgotten shard](bugs/old-root-misses-a-gateway-cut-off-with-a-storage-node.md).
 - [A gateway went on writing to a shard that the root and the storage nodes had forgotten](bugs/old-root-passes-if-storage-is-as-old.md).
 - [A shard that had gone back in time could go unnoticed](bugs/old-shard-goes-unnoticed.md).
+- [A shard that went back with every storage node passed for sound, beside a root that had not](bugs/old-shard-passes-beside-a-sound-root.md).
 - [A write was confirmed though no storage node had its mark](bugs/old-shard-passes-if-no-storage-node-has-its-marks.md).
 - [An old shard passed for sound once its witnesses had restarted](bugs/old-shard-passes-once-its-witnesses-restart.md).
 - [An old shard served until a keeper had compared it](bugs/old-shard-serves-until-a-keeper-compares-it.md).
@@ -438,6 +440,7 @@
 - [`resume-collection` could cover a later loss](bugs/resume-collection-pardons-a-later-loss.md).
 - [A rival hid a live upload from new followers](bugs/rival-hides-a-live-upload.md). A dead upload and a resting one look the same until they are asked.
 - [A rolled-back leader overwrote the only copy of saved writes](bugs/rolled-back-leader-overwrites-the-only-copy.md).
+- [A root that was created a second time answered as an empty cluster](bugs/root-created-again-answers-as-empty.md).
 - [A second restore lifted locks and retentions](bugs/second-restore-lifts-a-lock.md).
 - [`keelhaul serve` silently lost the end of its log](bugs/serve-loses-the-end-of-its-log.md).
 - [Sets passed a quota without bound](bugs/set-passed-a-quota.md).
@@ -446,6 +449,7 @@
 - [A gateway gave up writes that were only slow, and their repeats fared worse](bugs/slow-commit-is-given-up-and-sent-again.md).
 - [A short stall of a member's disk stopped its scrub for a long time](bugs/stall-stops-a-members-scrub.md).
 - [Storage nodes vouched for an era that had ended, if the root went back twice](bugs/storage-vouches-for-an-era-that-has-ended.md).
+- [A shard of three was down with one member dead and one crashed](bugs/three-down-after-one-crash.md).
 - [A shard of three was down with one member dead and one restarted](bugs/three-down-after-one-restart.md).
 - [Two bad disks of five lost writes](bugs/two-bad-disks-of-five.md).
 - [A version forgot its earlier numbers, and when it was not current](bugs/version-forgot-its-past.md).

@@ -44,7 +44,8 @@ pub struct Report {
 }
 
 /// What any long run must have seen.
-pub const EVENTS: [&str; 10] = [
+pub const EVENTS: [&str; 11] = [
+    "every storage node went back",
     "a warm leader passed a silent node over",
     "a history forked",
     "a shard stopped",

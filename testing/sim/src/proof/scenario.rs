@@ -8,7 +8,7 @@ use keelhaul_model::note::{KeptNote, Phase, Standing, Witness, WitnessList};
 use keelhaul_shard::member::MemberId;
 
 use super::process::{Input, Past, Process};
-use super::world::{ELECTION_TIMEOUT, NODES, World};
+use super::world::{ELECTION_TIMEOUT, NEIGHBOURS, NODES, World};
 use super::{Check, Verdict};
 use crate::shard::disk::Disk;
 use crate::shard::plan::Draw;
@@ -57,6 +57,8 @@ impl World {
             }
             if self.members.len() > 1 && self.rng.chance(0.05) {
                 return self.fork();
+            } else if self.order.neighbours.is_some() && self.rng.chance(0.15) {
+                return self.go_back_with_every_node();
             } else if !self.round()? {
                 break;
             }
@@ -113,6 +115,24 @@ impl World {
         Ok(())
     }
 
+    /// Only the neighbours know of the lost writes, which are more than a tail holds.
+    fn go_back_with_every_node(&mut self) -> Verdict {
+        self.events.insert("every storage node went back");
+        let copies = self.copy();
+        for _ in 0..3 {
+            let confirmed = self.confirmed.len();
+            self.run_until(PATIENCE, |it| it.confirmed.len() > confirmed)?;
+            self.run_for(ELECTION_TIMEOUT)?;
+        }
+        for (node, notes) in copies.notes.into_iter().enumerate().take(NODES) {
+            self.crash_node(node);
+            self.nodes[node].disk = notes;
+        }
+        copies.disks.into_iter().enumerate().for_each(|(seat, disk)| self.put_in(seat, disk));
+        self.start_all_but(&Nodes::new());
+        self.await_outcome().map(drop)
+    }
+
     /// Says whether the shard serves afterwards.
     fn round(&mut self) -> Verdict<bool> {
         use Disaster::*;
@@ -161,11 +181,14 @@ impl World {
 
         let latest = Vec::from_iter((0..self.members.len()).map(|seat| self.disk(seat)));
         let has_lost_writes = self.confirmed.len() > copies.confirmed;
-        let silent = match disaster {
+        let mut silent = match disaster {
             _ if needs_all => Nodes::new(),
             _ if self.rng.chance(0.4) => &(0..NODES).collect() - &unheard,
             _ => self.some_of(&listed),
         };
+        if self.order.neighbours.is_some() && self.rng.chance(0.5) {
+            silent.extend(NEIGHBOURS);
+        }
         self.note(format_args!("DISASTER; silent: {silent:?}"));
         self.strike(disaster, copies, leader, &behind, &listed);
         self.has_opened = false;

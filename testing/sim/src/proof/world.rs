@@ -1,11 +1,12 @@
 //! The members, the storage nodes and a client, and the events that pass between them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 use keelhaul_model::ShardId;
-use keelhaul_model::note::{Author, KeptNote, Notebook, Order, Standing};
+use keelhaul_model::note::{Author, KeptNote, Notebook, Order, Standing, Witness, WitnessList};
 use keelhaul_shard::member::{Action, Heard, MemberId, Settings, Step, Store};
 
 use super::process::{self, Input, Process, Request};
@@ -14,6 +15,8 @@ use crate::shard::disk::Disk;
 use crate::shard::plan::Draw;
 
 pub(super) const NODES: usize = 7;
+/// The numbers after the storage nodes' stand for the members of another shard.
+pub(super) const NEIGHBOURS: Range<usize> = NODES..NODES + 3;
 pub(super) const ELECTION_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// A member's machine. Its place among them is its *seat*.
@@ -99,10 +102,14 @@ impl World {
     pub(super) fn new(seed: u64, keeps_trace: bool) -> Self {
         let mut rng = Rng::with_seed(seed);
         let machine = |_| Machine { disk: Disk::created(), ..Machine::default() };
+        let member = |number: usize| Witness { name: number.to_string(), ..Witness::default() };
+        // Most histories have none, since they would cover for a mistake about the witnesses.
+        let neighbours = (seed % 4 == 3)
+            .then(|| WitnessList { nodes: NEIGHBOURS.map(member).collect(), epoch: 1 });
         let mut world = Self {
             members: (0..rng.pick(&[1, 3, 3, 5, 5])).map(machine).collect(),
-            nodes: (0..NODES).map(|_| Node::default()).collect(),
-            order: Order::default(),
+            nodes: (0..NEIGHBOURS.end).map(|_| Node::default()).collect(),
+            order: Order { neighbours, ..Order::default() },
             confirmed: Vec::new(),
             may_hide_loss: false,
             has_hidden_loss: false,
@@ -132,7 +139,7 @@ impl World {
 
     /// Starts every member and node that is down, but for these nodes.
     pub(super) fn start_all_but(&mut self, silent: &BTreeSet<usize>) {
-        for number in (0..NODES).filter(|number| !silent.contains(number)) {
+        for number in (0..NEIGHBOURS.end).filter(|number| !silent.contains(number)) {
             let (node, run) = (&mut self.nodes[number], self.rng.u64(..));
             node.notebook.get_or_insert_with(|| Notebook::new(node.disk.clone(), run));
         }
