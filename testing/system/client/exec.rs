@@ -33,19 +33,48 @@ fn p2_c_a_programs_output_is_saved_only_if_it_exits_with_0() {
 #[test]
 fn p2_c_a_pipe_whose_writer_is_killed_is_not_saved() {
     let shell = Shell::new();
-    for (end, is_saved) in [
-        ("kill -9 $$", false),
-        ("sh -c 'kill -9 $$'; exit $?", false),
-        ("sh -c 'head -c 3000000 /dev/zero; kill -9 $$' || true", true),
-        ("exit 1", true),
+    // Each writes more than the pipes hold, and so still runs when `cp` begins.
+    for (end, filter, is_saved) in [
+        ("kill -9 $$", "", false),
+        ("sh -c 'kill -9 $$'; exit $?", "", false),
+        ("exit 1", "", false),
+        ("exec >&-; kill -9 $$", "", false),
+        ("kill -9 $$", "cat | cat |", false),
+        ("sh -c 'head -c 3000000 /dev/zero; kill -9 $$' || true", "", true),
+        ("true", "cat | cat |", true),
+        ("exec yes", "head -c 4000000 |", true),
+        ("trap '' PIPE; yes", "head -c 4000000 |", true),
     ] {
-        let mut writer = Command::new("sh");
-        writer.args(["-c", &format!("head -c 3000000 /dev/zero; {end}")]);
-        let mut writer = writer.stdout(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
-        let copy = shell.command("cp - kh://farm/a").stdin(writer.stdout.take().unwrap()).output();
-        writer.wait().unwrap();
-        assert_eq!(copy.unwrap().status.success(), is_saved, "{end}");
+        let copy = shell.command("cp - kh://farm/a");
+        let mut script = Command::new("sh");
+        script.args([
+            "-c",
+            &format!(r#"sh -c "$WRITER" | {filter} {{ read -r _; exec "$0" "$@"; }}"#),
+        ]);
+        script.env("WRITER", format!("echo; head -c 3000000 /dev/zero; {end}"));
+        script.arg(copy.get_program()).args(copy.get_args()).stdin(Stdio::null());
+        let output = script.env("KEELHAUL_CONFIG", shell.cluster.client_config()).output().unwrap();
+        assert_eq!(output.status.success(), is_saved, "{end} | {filter} {output:?}");
         assert_eq!(shell.names("ls kh://farm").len(), usize::from(is_saved), "{end}");
+    }
+}
+
+#[test]
+fn p2_c_an_empty_pipe_replaces_no_bytes_unless_its_size_is_given() {
+    let shell = Shell::new();
+    shell.write("old", "old");
+    shell.ok("cp old kh://farm/a");
+    for (name, options, left) in [
+        ("a", "", "old"),
+        ("a", " --live", "old"),
+        ("a", " --size 0", ""),
+        ("a", "", ""),
+        ("b", "", ""),
+    ] {
+        let (pipe, _) = std::io::pipe().unwrap();
+        let copy = shell.command(&format!("cp - kh://farm/{name}{options}")).stdin(pipe).output();
+        assert_eq!(copy.unwrap().status.success(), left.is_empty(), "{name}{options}");
+        assert_eq!(shell.ok(&format!("cat kh://farm/{name}")), left);
     }
 }
 

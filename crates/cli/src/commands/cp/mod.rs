@@ -12,6 +12,7 @@ mod program;
 mod signals;
 mod spelling;
 mod transfer;
+mod writers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
@@ -219,7 +219,13 @@ impl Copier {
             _ => local::stdin()?,
         };
         if is_stream(&file)? {
-            return self.send(Interruptible(Pipe::new(file)), url, stored).await;
+            let Extras { size, part, .. } = &self.extras;
+            let may_empty = size.is_some()
+                || part.is_some()
+                || self.condition == Some(Condition::Absent)
+                || !file.metadata()?.file_type().is_fifo();
+            let spared = (!may_empty).then(|| (self.dest_client(), url));
+            return self.send(Interruptible(Pipe::new(file, spared)), url, stored).await;
         }
         // Standard input may have been read from.
         let source = FileSource::rest_of(file)?;
