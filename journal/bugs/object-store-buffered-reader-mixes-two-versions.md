@@ -33,8 +33,11 @@ a replaced table with the same layout would be refused. It was not built.
 could fall between two buffers of one reader.
 
 **Cost.** A long-lived store cannot read ranges of a rewritten file without `if_match` or `pinned`, and grows by up to 40 bytes for each name. `with_unrelated_ranges` gives the old behaviour.
-A reader whose object is replaced before the store's very first range still gets the new version, cut to the old size. Only `pinned` knows what it was told.
 
-**Test.** `p4_e_a_buffered_reader_gives_one_version_or_fails`.
+**The old size.** A reader whose object was replaced before the store's first range still got the new version, cut to the old size. To end cleanly, or to read a footer, it must ask for a range that ends
+at that size. So a store remembers each size that it has given for a name, and refuses a bare range that ends at a former one. That takes up to 20 bytes for each name that is listed.
+To refuse every range of a resized object would have failed a plain head, put and read. A description that the store did not give cannot be known to it: that reader's calls are those of a sound `get_range`.
+
+**Test.** `p4_e_a_buffered_reader_gives_one_version_or_fails` and `p4_e_a_buffered_reader_never_ends_a_new_version_at_the_old_size`.
 
 **Topic:** In the clients and commands.

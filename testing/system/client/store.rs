@@ -11,6 +11,7 @@ use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::random_bytes;
 use object_store::buffered::BufReader;
+use object_store::list::PaginatedListStore;
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutPayload, integration};
 use tokio::io::AsyncReadExt;
@@ -155,6 +156,35 @@ async fn p4_e_a_buffered_reader_gives_one_version_or_fails() {
         (store.with_unrelated_ranges(), range),
     ] {
         assert_eq!(store.get_opts(&path, how).await.unwrap().bytes().await.unwrap(), "nnn");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_e_a_buffered_reader_never_ends_a_new_version_at_the_old_size() {
+    let (farm, path) = (Farm::single().await, Path::from("table"));
+    for way in ["head", "get", "list", "folder", "page"] {
+        for (new, capacity) in [("newer", 1), ("newer", 9), ("n", 1), ("n", 9), ("new", 2)] {
+            farm.put("table", &"old".into()).await;
+            let store = Arc::new(Store::new(farm.client.clone(), BUCKET));
+            let page = || store.list_paginated(None, Default::default());
+            let meta = match way {
+                "head" => store.head(&path).await.unwrap(),
+                "get" => store.get(&path).await.unwrap().meta,
+                "list" => store.list(None).try_next().await.unwrap().unwrap(),
+                "folder" => store.list_with_delimiter(None).await.unwrap().objects.remove(0),
+                _ => page().await.unwrap().result.objects.remove(0),
+            };
+            farm.put("table", &new.into()).await;
+            let read = async |meta, capacity| {
+                let mut text = String::new();
+                let mut reader = BufReader::with_capacity(store.clone(), &meta, capacity);
+                reader.read_to_string(&mut text).await.ok().map(|_| text)
+            };
+            let fresh = store.head(&path).await.unwrap();
+            let whole = Some(new).filter(|_| fresh.size == meta.size);
+            assert_eq!(read(meta, capacity).await.as_deref(), whole, "{way} {new} {capacity}");
+            assert_eq!(read(fresh, 9).await.unwrap(), new);
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
@@ -12,6 +13,7 @@ use keelhaul_client::{Client, FileSource, Pages, PutOptions, ReaderSource, Sourc
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::{MIB, random_bytes};
 use object_store::ObjectStoreExt;
+use object_store::buffered::BufWriter;
 use serde_json::Value;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
@@ -121,6 +123,31 @@ async fn p2_c_the_uploads_of_the_shared_table() {
             for size in table("sizes") {
                 try_upload(&farm, way, &case, size.as_u64().unwrap() as usize).await;
             }
+        }
+    }
+}
+
+/// The store's writer is given bytes, so its caller's stream is the only source that it has.
+#[tokio::test(flavor = "multi_thread")]
+async fn p2_c_the_stores_uploads_of_the_shared_table() {
+    let farm = Farm::single().await;
+    let store = Arc::new(Store::new(farm.client.clone(), BUCKET));
+    for case in table("uploads").iter().filter(|it| it["source"] == "stream") {
+        for size in table("sizes") {
+            farm.put("a", &"old".into()).await;
+            let whole = random_bytes(1, size.as_u64().unwrap() as usize);
+            let mut writer = BufWriter::with_capacity(store.clone(), "a".into(), MIB);
+            writer.put(whole.slice(..whole.len() / 2)).await.unwrap();
+            match case["event"].as_str().unwrap() {
+                "nothing" => {
+                    writer.put(whole.slice(whole.len() / 2..)).await.unwrap();
+                    tokio::io::AsyncWriteExt::shutdown(&mut writer).await.unwrap();
+                }
+                "fails" => writer.abort().await.unwrap(),
+                "is cancelled" | "is cancelled and ends" => drop(writer),
+                event => panic!("{event} is no event"),
+            }
+            farm.assert_holds("a", if case["saved"] == true { &whole } else { b"old" }).await;
         }
     }
 }

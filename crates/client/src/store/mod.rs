@@ -29,7 +29,9 @@ use tokio::sync::OnceCell;
 
 use self::convert::{Payload, error, write_error};
 use self::ranged::Ranged;
-use crate::{Client, Condition, DeleteOptions, ErrorKind, KeptVersion, ListOptions, ObjectInfo};
+use crate::{
+    Client, Condition, DeleteOptions, Entry, ErrorKind, KeptVersion, ListOptions, ObjectInfo,
+};
 
 /// Enough to hide a commit's latency, and few enough to leave slots for other work.
 const DELETES_AT_ONCE: usize = 64;
@@ -58,6 +60,14 @@ impl Store {
 
     fn admit_range(&self, path: &Path, object: &ObjectInfo) -> Result<()> {
         self.ranged.as_ref().map_or(Ok(()), |ranged| ranged.admit(path, object))
+    }
+
+    fn note(&self, object: &ObjectMeta) {
+        self.ranged.iter().for_each(|ranged| ranged.note(object));
+    }
+
+    fn list_result(&self, entries: Vec<Entry>) -> Result<ListResult> {
+        convert::list_result(entries).inspect(|it| it.objects.iter().for_each(|it| self.note(it)))
     }
 
     /// A store whose gets and heads of `object`'s path give the version that it describes, for
@@ -129,7 +139,9 @@ impl Store {
         let options = ListOptions { start_after: after.to_owned(), ..convert::folder(prefix) };
         let prefix = options.prefix.clone();
         let entries = self.client.list(&self.bucket, options).map_err(move |e| error(e, &prefix));
-        entries.try_filter_map(|entry| future::ready(convert::listed(entry))).boxed()
+        let (objects, store) =
+            (entries.try_filter_map(|it| future::ready(convert::listed(it))), self.clone());
+        objects.inspect_ok(move |it| store.note(it)).boxed()
     }
 }
 
@@ -177,8 +189,11 @@ impl ObjectStore for Store {
             let version = self.pinned_version(path);
             let options = crate::GetOptions { range, version, ..Default::default() };
             let download = self.client.get(&self.bucket, name, options).await.map_err(failed)?;
-            if how.range.is_some() && version.is_none() && how.if_match.is_none() {
-                self.admit_range(path, download.info())?;
+            if let (Some(ranged), Some(range), None, None) =
+                (&self.ranged, &how.range, version, &how.if_match)
+            {
+                ranged.admit_end(path, download.info(), range)?;
+                ranged.admit(path, download.info())?;
             }
             let (object, range, path) = (download.info().clone(), download.range(), path.clone());
             (object, range, download.into_stream().map_err(move |e| error(e, &path)).boxed())
@@ -187,6 +202,7 @@ impl ObjectStore for Store {
         // checking in the gateway, and it covers dates and lists of ETags too.
         let meta = convert::meta(path.clone(), &object);
         how.check_preconditions(&meta)?;
+        self.note(&meta);
         let attributes = convert::attributes(object.metadata.unwrap_or_default());
         let payload = GetResultPayload::Stream(body);
         Ok(GetResult { payload, meta, range, attributes, extensions: Default::default() })
@@ -232,7 +248,7 @@ impl ObjectStore for Store {
         let options = ListOptions { delimiter: "/".to_owned(), ..convert::folder(prefix) };
         let prefix = options.prefix.clone();
         let entries = self.client.list(&self.bucket, options).try_collect().await;
-        convert::list_result(entries.map_err(|e| error(e, prefix))?)
+        self.list_result(entries.map_err(|e| error(e, prefix))?)
     }
 
     async fn copy_opts(&self, from: &Path, to: &Path, how: CopyOptions) -> Result<()> {
@@ -282,6 +298,6 @@ impl PaginatedListStore for Store {
         let page = self.client.list_page(&self.bucket, &options).await;
         let page = page.map_err(|e| error(e, prefix))?;
         let page_token = convert::page_token(page.next.into());
-        Ok(PaginatedListResult { result: convert::list_result(page.entries)?, page_token })
+        Ok(PaginatedListResult { result: self.list_result(page.entries)?, page_token })
     }
 }
