@@ -16,7 +16,7 @@
 | Four named closers of pandas and pyarrow, and pandas' opener | Gone for pandas. A stream of Arrow's must be closed by pyarrow's own code. |
 | Whether fsspec made the text wrapper | Gone. Every `TextIOWrapper` asks `readable` first, so the job's own saves again. |
 
-Five looks remain beyond those of `195dfb0a`, whose search for hidden exceptions is gone. In each, a sound and a failed job make the very same calls on the file. So without the look, both would be saved or both refused.
+Five looks remained, [most of which have since gone](fsspec-guesses-from-frames.md), beyond those of `195dfb0a`, whose search for hidden exceptions is gone. In each, a sound and a failed job make the very same calls on the file. So without the look, both would be saved or both refused.
 
 | The look | The sound job | The failed one |
 |---|---|---|

@@ -6,6 +6,7 @@ import itertools
 import multiprocessing
 import random
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import fsspec
@@ -99,3 +100,31 @@ def test_calls_on_one_path_do_not_wait_for_fsspecs_thread(bucket):
     assert fs.ls(bucket, detail=False) == [path] and fs.isdir(bucket)
     is_over.set()
     assert was_outlasted.result()
+
+
+def test_p4_d_a_reader_keeps_its_version_while_it_has_no_download(tmp_path):
+    farm = tmp_path / "farm"
+    shape = ["--gateways=1", "--storage=3", "--catalog-shards=1", "--set=keeper.grace=10s"]
+    try:
+        run("keelhaul", "cluster", "up", farm, "--detach", *shape)
+        client = keelhaul.Client(farm / "client.toml", timeout=TIMEOUT_S)
+        client.create_bucket("b")
+        for name in ["sought", "ended"]:
+            client.put("b", name, b"older")
+        sought, ended = client.reader("b", "sought"), client.reader("b", "ended")
+        sought.seek(1)
+        ended.read()
+        # Each name that nobody reads shows that `grace` has passed once more.
+        for names in [["sought", "ended", "unread"], ["later"]]:
+            version = client.put("b", names[-1], b"older").version
+            for name in names:
+                client.delete("b", name)
+            with pytest.raises(keelhaul.Error) as gone:
+                for _ in range(int(TIMEOUT_S) * 5):
+                    client.get("b", names[-1], version=version)
+                    time.sleep(0.2)
+            assert gone.value.kind == "VersionGone"
+        ended.seek(1)
+        assert sought.read() == ended.read() == b"lder"
+    finally:
+        run("keelhaul", "cluster", "down", farm)

@@ -284,12 +284,13 @@ def test_an_empty_folder_moves_and_a_nameless_one_is_not_passed_over(client, fs,
 
 def test_a_file_whose_wrapper_has_closed_it_is_saved_or_refused(fs, bucket):
     fs.pipe(path := f"{bucket}/a", b"old")
-    opened = fsspec.open(f"kh://{path}", "wb")
-    with io.BufferedWriter(opened.__enter__()) as wrapper:
-        wrapper.write(b"new")
-    with pytest.raises(RuntimeError, match="block ends"):
-        fs.mv(path, f"{bucket}/b")
-    opened.close()
+    with pytest.raises(RuntimeError, match="with fs.open"):
+        io.BufferedWriter(fsspec.open(f"kh://{path}", "wb").__enter__()).close()
+    with fs.open(path, "wb") as file:
+        with io.BufferedWriter(file) as wrapper:
+            wrapper.write(b"new")
+        with pytest.raises(RuntimeError, match="block ends"):
+            fs.mv(path, f"{bucket}/b")
     assert fs.cat(path) == b"new"
 
 
@@ -361,7 +362,7 @@ def test_a_get_behind_a_cache_gives_each_object_its_own_file(bucket, tmp_path, k
 
 def test_no_write_overtakes_one_that_waits_for_its_block(bucket):
     fs, url = fsspec.filesystem("kh"), f"kh://{bucket}/a"
-    with fsspec.open(url, "wb") as file:
+    with fs.open(url, "wb") as file:
         io.BufferedWriter(file).close()
         for write in [fs.pipe, lambda *_: fs.open(url, "wb")]:
             with pytest.raises(RuntimeError, match="block ends"):
@@ -384,3 +385,35 @@ def test_a_recursive_copy_of_pairs_fails_for_a_missing_source(old):
     sources, dests = ([f"{old[0]}/{it}" for it in names] for names in [("old", "missing"), "ab"])
     with pytest.raises(FileNotFoundError):
         fsspec.filesystem("kh").cp(sources, dests, recursive=True)
+
+
+@pytest.mark.parametrize("layer", ["simplecache", "filecache", "blockcache"])
+def test_no_write_of_a_caches_failed_transaction_is_saved(fs, old, tmp_path, layer):
+    cache, path = fsspec.filesystem(layer, fs=fs, cache_storage=str(tmp_path)), "/".join(old)
+    for name, *data in [("touch",), ("write_text", "a"), ("write_bytes", b"a"), ("pipe", b"a")]:
+        with pytest.raises((KeyError, RuntimeError)), cache.transaction:
+            getattr(cache, name)(path, *data)
+            raise KeyError
+        getattr(cache, name)(f"{path}-{name}", *data)
+        assert fs.size(f"{path}-{name}") == len(data)
+
+
+def test_a_folder_layer_keeps_a_last_slash(fs, bucket):
+    folder = fsspec.filesystem("dir", path=bucket, fs=fs)
+    folder.pipe(dict.fromkeys(["a", "b", "d/master", "d/tmp/1"], b"bytes"))
+    for name in "ab":
+        folder.mv(name, "archive/")
+    folder.rm("d/*/", recursive=True)
+    assert folder.find("") == ["archive/a", "archive/b", "d/master"]
+
+
+def test_p5_a_transaction_may_have_more_files_than_its_client_has_slots(client, bucket):
+    fs = fsspec.filesystem("kh", connections=1)
+    fs.pipe(f"{bucket}/input", large := bytes(1 << 20))
+    bodies = {f"{bucket}/out/{it}": os.urandom(it * 1000) for it in range(200)}
+    with fs.transaction:
+        for path, body in bodies.items():
+            with fs.open(path, "wb") as file:
+                file.writelines([body[:70_000], body[70_000:]])
+        assert fs.cat(f"{bucket}/input") == large and not fs.exists(f"{bucket}/out")
+    assert fs.cat(list(bodies)) == bodies

@@ -435,9 +435,11 @@ def test_p2_c_ctrl_c_at_any_point_of_fsspecs_own_close_saves_all_or_nothing(clie
 def test_p2_c_an_exception_that_native_code_raises_and_hides_saves_nothing(old):
     with pytest.raises(RuntimeError, match="with fs.open"):
         fail_unseen(open_file(*old))
-    for opened in [open_file(*old), fsspec.open("kh://{}/{}".format(*old), "wb")]:
-        with pytest.raises(ValueError), opened as file:
-            fail_unseen(file)
+    with pytest.raises(ValueError), open_file(*old) as file:
+        fail_unseen(file)
+    opened = fsspec.open("kh://{}/{}".format(*old), "wb")
+    with pytest.raises(RuntimeError, match="with fs.open"), opened as file:
+        fail_unseen(file)
 
 
 @pytest.mark.parametrize(
@@ -448,10 +450,15 @@ def test_a_wrappers_close_leaves_the_saving_to_a_block(client, old, wrap):
     for block in [contextlib.nullcontext(), fsspec.filesystem("kh").transaction]:
         with pytest.raises(RuntimeError, match="with fs.open"), block:
             wrap(open_file(*old)).close()
-    for opened in [open_file(bucket, "own"), fsspec.open(f"kh://{bucket}/url", "wb")]:
-        with opened as file:
-            wrap(file).close()
-    assert [it.name for it in client.list(bucket)] == ["old", "own", "url"]
+    by_url = fsspec.open("kh://{}/{}".format(*old), "wb")
+    with pytest.raises(RuntimeError, match="with fs.open"), by_url as file:
+        wrap(file).close()
+    with pytest.raises(RuntimeError, match="with fs.open"):
+        wrap(open_file(*old).__enter__()).close()
+    with open_file(bucket, "own") as file, contextlib.ExitStack() as stack:
+        wrap(file).close()
+        wrap(stack.enter_context(open_file(bucket, "stacked"))).close()
+    assert [it.name for it in client.list(bucket)] == ["old", "own", "stacked"]
 
 
 def test_a_close_that_can_hide_no_failure_saves(client, bucket):

@@ -246,6 +246,27 @@ def test_pyarrows_other_writers_and_a_jobs_own_close_save(fs, bucket, tmp_path):
     assert fs.find(bucket) == [f"{bucket}/{it}" for it in ["_metadata", "out/a", "part", "text"]]
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("buffer_size", [None, 1, 9, 65536])
+@pytest.mark.parametrize("kind", [pq.ParquetWriter, pa.ipc.new_file])
+def test_p2_c_the_end_mark_of_a_dropped_writer_saves_nothing(fs, old, kind, buffer_size):
+    arrows = pyarrow.fs.PyFileSystem(pyarrow.fs.FSSpecHandler(fs))
+    stream = arrows.open_output_stream("/".join(old), buffer_size=buffer_size)
+    kind(stream, TABLE.schema).write(TABLE)
+    with pytest.raises(RuntimeError, match="with fs.open"):
+        stream.close()
+
+
+def test_what_arrow_writes_with_no_end_mark_needs_a_block(fs, old):
+    file = fs.open("/".join(old), "wb")
+    pyarrow.csv.write_csv(TABLE, file)
+    with pytest.raises(RuntimeError, match="with fs.open"):
+        file.close()
+    with fsspec.open(url := f"kh://{old[0]}/csv", "wb") as file:
+        pyarrow.csv.write_csv(TABLE, file)
+    assert pyarrow.csv.read_csv(fs.open(url)) == TABLE
+
+
 def test_duckdb_neither_overtakes_a_transactions_write_nor_is_overtaken(fs, database, bucket):
     fs.pipe(f"{bucket}/old.csv", b"old")
     with fs.transaction:

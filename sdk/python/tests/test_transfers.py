@@ -157,7 +157,8 @@ def test_p4_d_a_reader_gives_its_version_in_order_or_keeps_failing(cluster, clie
 
 @pytest.mark.parametrize("stop", [0, 1, 2, 3, 4])
 @pytest.mark.parametrize(
-    ("starts_anew", "seeds"), [(True, range(4)), (False, range(4)), (False, [0] * 4)]
+    ("starts_anew", "seeds"),
+    [(True, range(4)), (True, [0] * 4), (False, range(4)), (False, [0] * 4)],
 )
 def test_an_async_iterable_is_repeated_only_if_it_starts_anew(
     client, bucket, stop, starts_anew, seeds
@@ -178,7 +179,7 @@ def test_an_async_iterable_is_repeated_only_if_it_starts_anew(
             with contextlib.nullcontext() if is_whole else pytest.raises(ValueError):
                 await own.put(bucket, "a", source)
 
-    left, failures, is_whole = [0, 1, 2, 3], {stop}, (starts_anew and stop == 4) or stop == 0
+    left, failures, is_whole = [0, 1, 2, 3], {stop}, starts_anew or stop == 0
     client.put(bucket, "a", b"old")
     asyncio.run(job())
     assert client.get(bucket, "a") == (

@@ -155,10 +155,7 @@ class AsyncWriter:
 
 
 async def save_all(writer: AsyncWriter, source: AsyncIterable[Buffer], to: Destination) -> Written:
-    async with writer:
-        with once(source, to) as reading:
-            async for piece in source:
-                reading.taken += len(data := _core.frozen(piece))
-                await writer.write(data)
-            reading.end()
-            return await writer.commit()
+    async with writer, once(source, to) as pieces:
+        async for piece in pieces:
+            await writer.write(piece)
+        return await writer.commit()

@@ -35,6 +35,7 @@ class _RawReader(KeepsFailing, io.RawIOBase):
         self._pool, self._at = pool, at
         self._download: _native.Download | None = download
         self._position = download.start
+        self._kept: object = None
         self.info = _core.object_info(download.info)
 
     def readable(self) -> bool:
@@ -54,7 +55,7 @@ class _RawReader(KeepsFailing, io.RawIOBase):
         if position < 0:
             raise ValueError("negative seek position")
         if position != self._position:
-            self.abort()
+            self._rest()
         self._position, self._failure = position, None
         return position
 
@@ -73,6 +74,7 @@ class _RawReader(KeepsFailing, io.RawIOBase):
 
     def close(self) -> None:
         self.abort()
+        self._kept = None
         super().close()
 
     def _next(self, read: "Callable[[_native.Download], _native.Call[bytes]]") -> bytes:
@@ -84,7 +86,14 @@ class _RawReader(KeepsFailing, io.RawIOBase):
             self._download = reopen.wait()
         piece = read(self._download).wait()
         self._position += len(piece)
+        if self._position >= self.info.size:
+            self._rest()
         return piece
+
+    def _rest(self) -> None:
+        """Ends the download. A seek may start another, so its version is still kept."""
+        self.abort()
+        self._kept = self._kept or self._pool.keep_version(self._at, self.info.version)
 
     def abort(self) -> None:
         if self._download is not None:

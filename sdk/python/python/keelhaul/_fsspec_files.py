@@ -1,6 +1,5 @@
 """The files that fsspec writes to. Its users end one with `close()`, so that has to save."""
 
-import sys
 from collections.abc import Callable
 from contextlib import suppress
 from typing import IO, Any
@@ -11,27 +10,31 @@ from . import _native
 from ._core import Buffer, Options, Written, frozen
 from ._files import Writer
 from ._fsspec_job import Job
-from ._fsspec_layers import expect_codec_is_closed_with
+from ._fsspec_layers import expect_codec_is_closed_with, is_block_ending
+from ._fsspec_signs import Noted, is_end_mark
 from ._fsspec_transactions import closed_in_blocks
-from ._stack import is_in
 
 _NATIVE = (
     "native code, such as DuckDB, closes a file in the same way after a failure: "
     "call it in `with fs.transaction`"
 )
 _PASSED_ON = (
-    "a wrapper closes its file in the same way after a failure: "
-    "use it inside `with fs.open(...)`, or call the file's commit()"
+    "a wrapper closes its file in the same way after a failure, and so does Arrow: "
+    "write inside `with fs.open(...)`, or call the file's commit()"
 )
 
 
 class File(Writer):
     """`close()` saves, if it comes from the job that opened the file, and nothing vetoes it."""
 
+    __enter__, __exit__ = Noted(Writer.__enter__), Noted(Writer.__exit__)
+
     def __init__(self, upload: _native.Upload, at: tuple[str, str]):
         super().__init__(upload)
         self.at, self._opener, self._is_wrapped, self._is_text = at, Job(), False, False
-        self._awaits_block, self._is_under_codec, self._was_asked_readable = False, False, False
+        self._is_under_codec, self._was_asked_readable = False, False
+        self._short_write, self._has_end_mark = b"", False
+        self._fetched: set[str] = set()
 
     def readable(self) -> bool:
         self._was_asked_readable = True
@@ -40,39 +43,42 @@ class File(Writer):
     def writable(self) -> bool:
         # The wrappers of `io` and Arrow ask this as they take a file, and their `close` would pass for
         # the job's own. A `TextIOWrapper` asks `readable` first. It is straight on this file, and so
-        # can hide nothing. The writers of pandas and pyarrow never close a file that they were given.
-        asker = sys._getframe().f_back
+        # can hide nothing.
         self._is_text |= self._was_asked_readable
-        self._is_wrapped |= asker is None or not is_in(asker, "pandas", "pyarrow")
+        self._is_wrapped |= not self._is_text
         return True
-
-    def close(self) -> None:
-        if self._awaits_block and not self._has_ended:
-            self._heed_vetoes()
-            self._on_close()
-        else:
-            super().close()
 
     def discard(self) -> None:
         self.abort()
 
+    def _send(self, data: bytes) -> None:
+        # A writer that is dropped, or whose block fails, writes its mark too.
+        self._has_end_mark = is_end_mark(self._short_write, data) and self._vetoes.find() is None
+        self._short_write = data if len(data) < 256 else b""
+        super()._send(data)
+
     def _on_close(self) -> None:
         if self._is_under_codec:
             self._stop_writing()
+        elif self._opener.is_ended_by_arrow():
+            self._on_clean_end()
         elif self._opener.is_one_native_call():
             self._on_native_close()
         elif not self._opener.is_current():
             reason = "close() cannot tell whether a job on another thread or task has ended well"
             self._refuse(RuntimeError(reason))
-        elif self._opener.is_closing(self._is_wrapped and not self._is_text):
-            self._awaits_block = False
+        elif self._is_whole():
             self._on_clean_end()
-        elif self._is_entered or self._opener.is_in_block():
+        elif self._is_entered and self._fetched != {"__enter__"}:
             closed_in_blocks[self.at] = self
-            self._awaits_block = not self._is_entered
             self._stop_writing()
         else:
             self._refuse(RuntimeError(_PASSED_ON))
+
+    def _is_whole(self) -> bool:
+        """Whether this close is one that no failed job's wrapper could have made."""
+        is_vouched = not self._is_wrapped or self._has_end_mark or is_block_ending()
+        return is_vouched and not self._opener.is_closing_another_file()
 
     def _on_native_close(self) -> None:
         self._refuse(RuntimeError(_NATIVE))
@@ -84,9 +90,19 @@ class DeferredFile(File):
     in_doubt_at: tuple[str, str] | None = None
     """Its bucket and name, once native code has closed it. DuckDB then removes it if it is a part."""
 
-    def __init__(self, upload: _native.Upload, at: tuple[str, str], is_taken: Callable[[], bool]):
+    def __init__(
+        self,
+        upload: _native.Upload,
+        slot: object,
+        at: tuple[str, str],
+        is_taken: Callable[[], bool],
+    ):
         super().__init__(upload, at)
-        self._is_taken = is_taken
+        self._slot, self._is_taken = slot, is_taken
+
+    def abort(self) -> None:
+        super().abort()
+        self._slot = None
 
     def _finish(self) -> Written:
         # A wrapper that is still open may hold the last bytes.

@@ -5,7 +5,7 @@ import threading
 import weakref
 from collections.abc import Iterable
 from contextvars import ContextVar
-from itertools import dropwhile, takewhile
+from itertools import dropwhile
 from types import FrameType
 
 from ._stack import callers, from_frame, is_in
@@ -22,35 +22,24 @@ class Job:
         self._token, self._call = _probe.set(None), _call_in_pool()
         self._thread, frames = threading.get_ident(), _outer_callers()
         self._places = _places(frames)
-        nearest = [it.f_code.co_name for it in frames[:2]]
-        self._is_stream = nearest[:1] == ["open_output_stream"]
-        self._is_arrows = _is_arrows(frames) or nearest == ["open_output_stream", "copy_files"]
-        names = _names_in_fsspec()
-        self._is_entered = "OpenFile.__enter__" in names and "OpenFile.open" not in names
+        # `copy_files` may open on its caller's thread, and drops whatever a close raises.
+        is_copy = [it.f_code.co_name for it in frames[:2]] == ["open_output_stream", "copy_files"]
+        self._is_arrows = is_copy or _is_arrows(frames)
 
-    def is_in_block(self) -> bool:
-        """Whether `with fsspec.open(...)` is sure to close the file. No block outlasts its function."""
-        running = [it[:2] for it in _places(callers())]
-        return self._is_entered and all(it[:2] in running for it in self._places[:1])
+    def is_ended_by_arrow(self) -> bool:
+        """Arrow passes the files that it opens among threads that run no Python job."""
+        return self._is_arrows and not _outer_callers()
 
-    def is_closing(self, is_wrapped: bool) -> bool:
-        """Whether this `close` is the job's own, and not one that a wrapper has passed on."""
-        frames = _outer_callers()
-        if "OpenFile.close" in _names_in_fsspec() or (self._is_arrows and not frames):
-            return True
-        if self._is_stream:
-            return any(is_in(it, "pyarrow") for it in frames[:1])
+    def is_closing_another_file(self) -> bool:
+        """Whether a stage of the job's passes this close on. What is above it may hide a failure."""
         # A `close` that has opened the file is a job of its own.
         earlier = {it[:2] for it in self._places}
-        frames = [it for it in frames if (id(it), id(it.f_code)) not in earlier]
-        # No wrapper of `io` takes an object that lacks `writable`.
+        frames = [it for it in _outer_callers() if (id(it), id(it.f_code)) not in earlier]
         closing = (it.f_locals.get("self") for it in frames if it.f_code.co_name == "close")
-        return not is_wrapped and not any(hasattr(it, "writable") for it in closing)
+        # No wrapper of `io` takes an object that lacks `writable`.
+        return any(hasattr(it, "writable") for it in closing)
 
     def is_current(self) -> bool:
-        # Arrow passes its files among threads that run no Python job.
-        if self._is_arrows and not _outer_callers():
-            return True
         try:
             # Each thread and each task has a context of its own, and only that takes the token.
             _probe.reset(self._token)
@@ -80,12 +69,6 @@ def is_native_thread() -> bool:
 
 def _is_arrows(frames: list[FrameType]) -> bool:
     return [it.f_code.co_name for it in frames[-1:]] == ["open_output_stream"]
-
-
-def _names_in_fsspec() -> set[str]:
-    return {
-        it.f_code.co_qualname for it in takewhile(lambda it: is_in(it, *_PASSING_ON), callers())
-    }
 
 
 def _outer_callers() -> list[FrameType]:

@@ -7,7 +7,7 @@ the file system beneath nothing, so there the callers are all that we have to go
 import sys
 from collections.abc import Callable, Iterable
 from contextlib import suppress
-from functools import cache
+from functools import cache, partial
 from glob import escape, has_magic
 from inspect import getattr_static, signature
 from itertools import dropwhile, filterfalse, takewhile
@@ -33,6 +33,9 @@ _UNVOUCHED = (
 
 _PASSED_ON = {"copy", "cp", "cp_file", "mv", "move", "rename", "rm", "rm_file", "delete", "get"}
 """A cache would run fsspec's own: `mv` removes what it has not copied, and `get` mixes files up."""
+
+_WRITTEN_BENEATH = {"touch", "write_text", "write_bytes"}
+"""A cache leaves these to its file system, which is not in its transaction."""
 
 _READS = {"open", "cat", "cat_file", "cat_ranges", "_cat_file", "_cat_ranges"}
 _LOOKS = {"info", "ls", "exists", "lexists", "glob", "find"}
@@ -152,6 +155,8 @@ class _Cache(_Layer):
         if name in _PASSED_ON:
             return getattr(self.fs, name)
         found = super().__getattribute__(name)
+        if name in _WRITTEN_BENEATH:
+            return partial(_outside_transaction, self, found)
         if name not in _READS and name not in _LOOKS:
             return found
 
@@ -195,6 +200,14 @@ class _Cache(_Layer):
 
     def walk(self, *arguments: object, **options: object) -> Any:
         return self.fs.walk(*arguments, **options)
+
+
+def _outside_transaction(
+    cache: _Cache, write: Callable[..., Any], /, *arguments: Any, **options: Any
+) -> Any:
+    if cache._intrans:
+        raise RuntimeError("a cache's transaction cannot hold that back: write with no cache")
+    return write(*arguments, **options)
 
 
 def _type(cache: _Cache, path: str, options: dict[str, object]) -> object:
@@ -261,6 +274,11 @@ class _Folder(_Layer, DirFileSystem):  # type: ignore[misc]
 
     def start_transaction(self) -> Any:
         return self.fs.start_transaction()
+
+    def _join(self, path: Any) -> Any:
+        """Older releases drop a last slash."""
+        joined = super()._join(path)
+        return joined.rstrip("/") + "/" if isinstance(path, str) and path.endswith("/") else joined
 
 
 # A subclass comes before its base.
@@ -347,15 +365,20 @@ def _expect_block_ended_well(frames: list[FrameType]) -> None:
     for error in errors:
         error.add_note("A cached file was closed meanwhile, and is not saved.")
         raise error
+    if not is_block_ending() or finalizer() is not None:
+        raise RuntimeError(_UNVOUCHED)
+
+
+def is_block_ending() -> bool:
+    """Whether fsspec calls us as it ends a `with` block of its own."""
     has_ended_well = False
-    for frame in frames:
+    for frame in _callers_in_fsspec():
         if frame.f_code.co_qualname in ("LocalTempFile.__exit__", "OpenFile.__exit__"):
             has_ended_well = True
         # One cache may hand a file to the next in a block of its own, which is no sign.
         elif frame.f_code.co_name in ("commit", "commit_many", "complete"):
             has_ended_well = False
-    if not has_ended_well or finalizer() is not None:
-        raise RuntimeError(_UNVOUCHED)
+    return has_ended_well
 
 
 def _callers_in_fsspec() -> list[FrameType]:

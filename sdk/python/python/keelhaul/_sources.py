@@ -7,20 +7,20 @@ import os
 import stat
 import weakref
 import zlib
-from collections.abc import AsyncIterable, AsyncIterator, Iterator
-from contextlib import contextmanager
+from collections.abc import AsyncGenerator, AsyncIterable, AsyncIterator, Iterator
+from contextlib import aclosing, asynccontextmanager, contextmanager
 from typing import IO, Any, TypeAlias
 
-from ._core import PIECE_BYTES, Buffer
+from ._core import PIECE_BYTES, Buffer, frozen
 
 Destination: TypeAlias = tuple[str, str, int]
 """A bucket, a name, and a part's number or 0. One stream may give several objects in turn."""
 
 _SPENT = "an upload that failed has read from this source, which cannot seek: make a new one"
 
-_spent: dict[tuple[int, Destination], tuple[object, int | None]] = {}
-"""By id, the sources that a failed upload has read from, and could not put back. Each has its
-size, if it was read to its end."""
+_spent: dict[tuple[int, Destination], tuple[object, "Reading | None"]] = {}
+"""By id, the sources that a failed upload has read from, and could not put back. One that may start
+anew has what it gave then."""
 
 
 def is_file(data: object) -> bool:
@@ -43,31 +43,69 @@ def repeatable(file: IO[bytes], to: Destination) -> Iterator[Iterator[bytes]]:
 
 
 class Reading:
-    """How far an upload has read an asynchronous iterable, which may or may not start anew."""
+    """What an asynchronous iterable has given in one pass."""
 
-    def __init__(self, size: int | None):
-        self.size, self.taken = size, 0
+    def __init__(self) -> None:
+        self.size, self.checksum, self.has_ended = 0, 0, False
 
-    def end(self) -> None:
-        if self.size not in (None, self.taken):
+    def add(self, data: bytes) -> None:
+        self.size, self.checksum = self.size + len(data), zlib.crc32(data, self.checksum)
+
+    def expect(self, other: "Reading") -> None:
+        if (self.size, self.checksum) != (other.size, other.checksum):
             raise ValueError(_SPENT)
-        self.size = self.taken
 
 
-@contextmanager
-def once(pieces: AsyncIterable[Buffer], to: Destination) -> Iterator[Reading]:
-    """If the block fails, a repeat with the same `pieces` must show by its size that it is whole."""
-    size = None if isinstance(pieces, AsyncIterator) else _spent.get((id(pieces), to), (0, None))[1]
-    if size is None:
-        _expect_unspent(pieces, to)
-    reading = Reading(size)
+@asynccontextmanager
+async def once(
+    source: AsyncIterable[Buffer], to: Destination
+) -> AsyncIterator[AsyncIterator[bytes]]:
+    """The pieces of `source`. If the block fails, a repeat must show that it has started anew."""
+
+    async def pieces() -> AsyncGenerator[bytes]:
+        async for piece in source:
+            data = frozen(piece)
+            if may_start_anew:
+                reading.add(data)
+            yield data
+        reading.expect(earlier or reading)
+        reading.has_ended = True
+
+    may_start_anew = not isinstance(source, AsyncIterator)
+    reading, (_, earlier) = Reading(), _spent.get((id(source), to), (None, None))
+    if earlier is None:
+        _expect_unspent(source, to)
+    elif not earlier.has_ended:
+        earlier = await _rehearse(source, earlier)
     try:
-        yield reading
+        async with aclosing(pieces()) as given:
+            yield given
     except BaseException:
-        if reading.taken or isinstance(pieces, AsyncIterator):
-            _spend(pieces, to, reading.size)
+        if not may_start_anew:
+            _spend(source, to)
+        elif earlier or reading.size:
+            _spend(source, to, earlier or reading)
         raise
-    _spent.pop((id(pieces), to), None)
+    _spent.pop((id(source), to), None)
+
+
+async def _rehearse(source: AsyncIterable[Buffer], start: Reading) -> Reading:
+    """Reads all of `source`, which must begin as it did before.
+
+    So may the rest of a body that repeats itself. But a source that only goes on has nothing left for
+    the next pass.
+    """
+    whole = Reading()
+    async for piece in source:
+        data, left = frozen(piece), max(start.size - whole.size, 0)
+        whole.add(data[:left])
+        if whole.size == start.size:
+            whole.expect(start)
+        whole.add(data[left:])
+    if whole.size < start.size:
+        raise ValueError(_SPENT)
+    whole.has_ended = True
+    return whole
 
 
 def _can_seek(file: IO[bytes]) -> bool:
@@ -86,12 +124,12 @@ def _goes_back(file: IO[bytes], origin: int) -> bool:
         return False
 
 
-def _spend(source: object, to: Destination, size: int | None = None) -> None:
+def _spend(source: object, to: Destination, given: Reading | None = None) -> None:
     key = id(source), to
     try:
-        _spent[key] = weakref.ref(source, lambda _: _spent.pop(key, None)), size
+        _spent[key] = weakref.ref(source, lambda _: _spent.pop(key, None)), given
     except TypeError:
-        _spent[key] = source, size
+        _spent[key] = source, given
 
 
 def _expect_unspent(source: object, to: Destination) -> None:

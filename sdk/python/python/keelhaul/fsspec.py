@@ -40,6 +40,7 @@ from ._fsspec_paths import (
     taken_for_a_pattern,
 )
 from ._fsspec_reading import PinnedFile
+from ._fsspec_spool import deferred
 from ._loop import block_on
 from .errors import _from_kind
 
@@ -647,7 +648,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         if autocommit and joined is None:
             transactions.expect_none_on_other_threads(self)
             return File(self.client._pool.upload(at, None, how), at)
-        file = DeferredFile(self.client._pool.upload(at, None, how), at, partial(self.isfile, path))
+        upload, slot = deferred(partial(self.client._pool.upload, at, None, how))
+        file = DeferredFile(upload, slot, at, partial(self.isfile, path))
         if joined is not None:
             joined.files.append(file)
         return file
