@@ -112,6 +112,8 @@ type undo struct {
 	// name is being listed. latest is its object or marker, until the wanted version has been found.
 	name   string
 	latest *pb.ObjectInfo
+	// isNewer says that the latest was written after the undo began.
+	isNewer bool
 	// doubt about the latest's date matters only if the name has an older version.
 	doubt string
 	// isWritten says that it has an object, which no undo made.
@@ -132,13 +134,14 @@ type undoStep struct {
 
 // plan stops, and says why, if two servers' clocks disagree on whether a version came before the time.
 func (u *undo) plan(page *pb.VersionPage) (doubt string) {
+	isFirst := u.beganMs == 0 // it shows how things were at the start, whatever the clocks say
 	if u.beganMs = cmp.Or(u.beganMs, page.TimeMs); u.Ago != 0 {
 		u.Time = time.UnixMilli(int64(u.beganMs)).Add(-u.Ago)
 	}
 	for _, entry := range page.Entries {
 		isLatest := entry.Name != u.name
 		if isLatest {
-			u.doubt = ""
+			u.doubt, u.isNewer = "", !isFirst && writtenMs(entry.Object, page) > u.beganMs
 			u.putBack, u.isWritten = map[uint64]bool{}, entry.ReplacedMs == nil && !entry.Marker && entry.Object.GetRestoredFrom() == 0
 			if u.name, u.latest = entry.Name, entry.Object; entry.ReplacedMs != nil {
 				u.latest = &pb.ObjectInfo{}
@@ -164,7 +167,7 @@ func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 		outcome, id := Restored, cmp.Or(info.GetFirstVersion(), info.GetVersion())
 		if answersTo(latest, id) {
 			outcome = Unchanged
-		} else if latest.ModifiedMs > u.beganMs {
+		} else if u.isNewer {
 			outcome = WrittenMeanwhile
 		} else if u.Version == 0 && u.putBack[id] {
 			outcome, u.overwritten = WrittenMeanwhile, entry.Name
@@ -172,6 +175,14 @@ func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 		u.steps = append(u.steps, undoStep{Undone{entry.Name, info.GetVersion(), int64(info.GetSize()), outcome}, latest.Version, latest.RestoredFrom == id})
 	}
 	return ""
+}
+
+// writtenMs takes a date after that of its page for one of a gateway whose clock is ahead.
+func writtenMs(info *pb.ObjectInfo, page *pb.VersionPage) uint64 {
+	if info.GetModifiedMs() > page.TimeMs {
+		return cmp.Or(info.GetPast().GetCommittedMs(), info.ModifiedMs)
+	}
+	return info.GetModifiedMs()
 }
 
 func (u *undo) wants(entry *pb.VersionEntry) bool {

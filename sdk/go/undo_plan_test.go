@@ -7,6 +7,22 @@ import (
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
+func TestAnUndoDoesNotTakeAFastClockForALaterWrite(t *testing.T) {
+	for _, c := range []struct {
+		beganMs, committedMs uint64
+		want                 UndoOutcome
+	}{{0, 0, Restored}, {5000, 4000, Restored}, {5000, 5500, WrittenMeanwhile}} {
+		u := &undo{UndoOptions: UndoOptions{Version: 1}, beganMs: c.beganMs}
+		u.plan(&pb.VersionPage{TimeMs: 6000, Entries: []*pb.VersionEntry{
+			{Name: "a", Object: &pb.ObjectInfo{Version: 2, ModifiedMs: 30000, Past: &pb.Past{CommittedMs: &c.committedMs}}},
+			{Name: "a", Object: &pb.ObjectInfo{Version: 1}, ReplacedMs: new(uint64(30000))},
+		}})
+		if got := u.steps[0].Outcome; got != c.want {
+			t.Errorf("%v: %v", c, got)
+		}
+	}
+}
+
 func TestADoubtfulDateStopsAnUndoOnlyWhereItDecides(t *testing.T) {
 	const then = 5000
 	// Each version has a gateway's date and a shard's. The newest comes first.

@@ -4,6 +4,7 @@
 //! has not changed since it was listed. No bytes move, and what an undo replaces is kept like any version.
 
 use std::collections::HashSet;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -110,6 +111,13 @@ fn spared(name: &str) -> Error {
     Error::new(ErrorKind::ConditionFailed, reason)
 }
 
+/// `meanwhile` ends at the page that lists it. A later date is that of a gateway whose clock is ahead.
+fn is_written_in(meanwhile: &Range<u64>, info: &ObjectInfo) -> bool {
+    let committed_ms = info.past.as_ref().and_then(|it| it.committed_ms);
+    committed_ms.filter(|_| info.modified_ms > meanwhile.end).unwrap_or(info.modified_ms)
+        > meanwhile.start
+}
+
 struct Step {
     /// As it would be in a dry run.
     undone: Undone,
@@ -157,6 +165,8 @@ struct Planner {
     name: String,
     /// Its object or marker, until a step has been made for it or none is to be.
     latest: Option<ObjectInfo>,
+    /// That was written after the undo began.
+    is_newer: bool,
     /// It matters only if the name has an older version.
     doubt_of_latest: Result<()>,
     /// If it has an object that no undo made, the ids of the versions that were put back before that.
@@ -194,6 +204,7 @@ impl Planner {
             began_ms: None,
             name: String::new(),
             latest: None,
+            is_newer: false,
             doubt_of_latest: Ok(()),
             put_back: None,
             overwritten,
@@ -208,6 +219,8 @@ impl Planner {
             && (self.recursive || !self.has_planned)
             && let Some(page) = self.pages.try_next().await?
         {
+            // The first page shows how things were at the start, whatever the clocks say.
+            let meanwhile = self.began_ms.map(|began_ms| began_ms..page.time_ms);
             let began_ms = *self.began_ms.get_or_insert(page.time_ms);
             if let UndoTo::Ago(time) = self.to {
                 let ago_ms = time.as_millis().try_into().unwrap_or(u64::MAX);
@@ -215,7 +228,7 @@ impl Planner {
             }
             for entry in page.entries {
                 self.expect_no_doubt(&entry)?;
-                steps.extend(self.consider(entry, began_ms));
+                steps.extend(self.consider(entry, meanwhile.as_ref()));
             }
             self.has_planned |= !steps.is_empty();
         }
@@ -254,11 +267,12 @@ impl Planner {
     }
 
     /// The step for its name, if `entry` is the version to go back to.
-    fn consider(&mut self, entry: VersionEntry, began_ms: u64) -> Option<Step> {
+    fn consider(&mut self, entry: VersionEntry, meanwhile: Option<&Range<u64>>) -> Option<Step> {
         let VersionEntry { name, object, marker, replaced_ms } = entry;
         let info = object?;
         if name != self.name {
             self.name.clone_from(&name);
+            self.is_newer = meanwhile.is_some_and(|it| is_written_in(it, &info));
             self.latest =
                 Some(if replaced_ms.is_none() { info.clone() } else { ObjectInfo::default() });
             let is_written = replaced_ms.is_none() && !marker && info.restored_from == 0;
@@ -277,7 +291,7 @@ impl Planner {
         let latest = self.latest.take_if(|_| is_wanted).filter(|_| !marker)?;
         let outcome = if latest.id() == info.id() {
             UndoOutcome::Unchanged
-        } else if latest.modified_ms > began_ms {
+        } else if self.is_newer {
             UndoOutcome::Changed
         } else if matches!(self.to, UndoTo::Time(_))
             && self.put_back.as_ref().is_some_and(|ids| ids.contains(&info.id()))

@@ -159,6 +159,8 @@ fn o_137_an_undo_refuses_a_time_on_which_a_gateway_and_a_shard_disagree() {
         let undo = lab.command().args(["undo", "-r", &url, "--since=1ms"]).output().unwrap();
         assert!(String::from_utf8(undo.stderr).unwrap().contains("clocks"));
         assert!(user.holds("name", &"good".into()));
+        lab.run(&["undo", &format!("{url}/name"), "--version=1"]);
+        assert!(user.holds("name", &"draft".into()));
     });
 }
 
