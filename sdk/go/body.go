@@ -24,10 +24,10 @@ func (u *upload) from(body io.Reader) (info ObjectInfo, err error) {
 		defer file.release()
 	}
 	if file == nil || earlier != nil {
-		var taken int64
+		var taken tally
 		left := reading{beneath: beneath(body)}
 		info, err = u.through(func(w *Writer) (err error) {
-			taken, err = io.Copy(w, body)
+			_, err = io.Copy(io.MultiWriter(&taken, w), body)
 			if left.hasEnded = err == nil; left.hasEnded && taken == 0 && earlier != nil {
 				return ErrSourceSpent
 			}
@@ -49,6 +49,14 @@ func (u *upload) from(body io.Reader) (info ObjectInfo, err error) {
 		spent.set(body, to, &reading{})
 	}
 	return info, err
+}
+
+// tally counts what has left a source, whether or not the upload could still take it.
+type tally int64
+
+func (t *tally) Write(p []byte) (int, error) {
+	*t += tally(len(p))
+	return len(p), nil
 }
 
 // through runs the upload as a Writer, which is committed if fill succeeds.

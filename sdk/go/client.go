@@ -31,6 +31,8 @@ type Client struct {
 	retries retryBudget
 	// extraParts has an element for each part of a PutParallel that is under way beside its first.
 	extraParts chan struct{}
+	// keeping has an element for each stand-in that has its turn.
+	keeping chan struct{}
 }
 
 // Open makes a client from a client.toml, as LoadConfig and New do.
@@ -55,7 +57,7 @@ func New(config Config) (*Client, error) {
 	}
 	memory := budget.New(int(config.Memory / blockSize))
 	extraParts := make(chan struct{}, extraPartsPerConnection*config.Connections)
-	return &Client{config: config, memory: memory, pool: newPool(config, roots, memory), extraParts: extraParts}, nil
+	return &Client{config: config, memory: memory, pool: newPool(config, roots, memory), extraParts: extraParts, keeping: make(chan struct{}, keepingStreams)}, nil
 }
 
 // Close closes the connections. Operations that are under way end with ErrClosed.

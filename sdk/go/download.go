@@ -62,7 +62,7 @@ func (c *Client) Get(ctx context.Context, bucket, name string, options *GetOptio
 	if err := r.openFirst(r.open); err != nil {
 		return nil, err
 	}
-	r.keep = func(ctx context.Context) { c.keepVersion(ctx, bucket, name, r.info.Version) }
+	r.keepWith(&pb.Request{Operation: &pb.Request_Get{Get: &pb.Get{Bucket: bucket, Name: name, Version: &r.info.Version, Range: Last(1).wire}}})
 	return r, nil
 }
 
@@ -181,8 +181,8 @@ func (r *Reader) open() error {
 	return nil
 }
 
-// sameObject looks past the version, which could come round again in a catalog that was put back
-// from a copy. A range of other bytes would have nothing else to give it away.
+// sameObject does not go by the version's number. That rises when the object is tagged or becomes current
+// again, and could come round again in a catalog that was put back from a copy.
 func sameObject(a, b ObjectInfo) bool {
-	return a.Version == b.Version && a.Size == b.Size && a.Checksum == b.Checksum && a.Modified.Equal(b.Modified)
+	return a.Size == b.Size && a.Checksum == b.Checksum && a.Modified.Equal(b.Modified)
 }

@@ -57,6 +57,7 @@ func (c *Client) Follow(ctx context.Context, bucket, name string, options *Follo
 	if err := f.openFirst(f.open); err != nil {
 		return nil, err
 	}
+	f.keepWith(&pb.Request{Operation: &pb.Request_Follow{Follow: &pb.Follow{Bucket: bucket, Name: name, Upload: request.Upload}}})
 	return f, nil
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // inflow is what a Reader and a Follower share: one stream after another, each of which may be lost,
@@ -21,9 +22,10 @@ type inflow struct {
 	lastRead time.Time
 	err      error
 
-	// keep, unless it is nil, keeps the version for as long as it runs. It does while there is no stream.
-	keep        func(context.Context)
+	standIn     *pb.Request // keeps the version while there is no open stream, once the first head has come
+	endWatch    *time.Timer
 	stopKeeping context.CancelFunc
+	isLost      bool // there is neither a stream nor what it has brought
 }
 
 // lock is a mutex that is held while timers run. A wait for a sync.Mutex would stop synctest's clock.
@@ -65,7 +67,7 @@ func (r *inflow) openFirst(open func() error) error {
 func (r *inflow) head(opening mux.Opening) ([]byte, error) {
 	if r.stopKeeping != nil {
 		r.stopKeeping()
-		r.stopKeeping = nil
+		r.stopKeeping, r.isLost = nil, false
 	}
 	opening.OnLoss = func() {
 		r.mu.Lock()
@@ -110,18 +112,12 @@ func (r *inflow) drop() {
 	r.op.client.memory.Leave((*inflowMemory)(r))
 }
 
-// rest starts to keep the version, if there is no stream to do so.
-func (r *inflow) rest() {
-	if r.keep != nil && r.stopKeeping == nil && r.err == nil && (r.op.stream == nil || r.op.stream.HasFailed()) {
-		ctx, stop := context.WithCancel(r.op.ctx)
-		r.stopKeeping = stop
-		go r.keep(ctx)
-	}
-}
-
 func (r *inflow) finish(err error) error {
 	r.drop()
 	r.cancel()
+	if r.endWatch != nil {
+		r.endWatch.Stop()
+	}
 	r.err = err
 	return err
 }

@@ -88,6 +88,67 @@ func TestP4dAPausedDownloadThatHasLostItsStreamOpensOneForItsVersion(t *testing.
 	}
 }
 
+func TestP4dAPausedFollowThatHasLostItsStreamOpensOneForItsVersion(t *testing.T) {
+	var isDown atomic.Bool
+	standIns := make(chan []byte, 100)
+	s := newStore(t, oneConnection, through(t, func(_ bool, f *frame.Frame) bool {
+		var request pb.Request
+		if f.Type == frame.Open && f.B == 0 && proto.Unmarshal(f.Bytes, &request) == nil && request.GetFollow() != nil {
+			standIns <- request.GetFollow().Upload
+		}
+		return !isDown.Swap(false)
+	}))
+	body := random(4 * mib)
+	s.put("a", body)
+	r := must(s.Follow(t.Context(), s.bucket, "a", nil))
+	defer r.Close()
+	isDown.Store(true)
+	select {
+	case kept := <-standIns:
+		if len(kept) == 0 || !bytes.Equal(must(io.ReadAll(r)), body) {
+			t.Error("it named no upload, or then gave other bytes")
+		}
+	case <-soon(t).Done():
+		t.Error("nothing keeps its version")
+	}
+}
+
+func TestP4dAPausedDownloadWhoseBytesHaveAllComeKeepsItsVersion(t *testing.T) {
+	standIns := make(chan uint64, 100)
+	s := newStore(t, through(t, func(_ bool, f *frame.Frame) bool {
+		var request pb.Request
+		if f.Type == frame.Open && proto.Unmarshal(f.Bytes, &request) == nil && request.GetGet().GetVersion() != 0 {
+			standIns <- request.GetGet().GetVersion()
+		}
+		return true
+	}))
+	version := s.put("a", random(block)).Version
+	defer must(s.Get(t.Context(), s.bucket, "a", nil)).Close()
+	select {
+	case kept := <-standIns:
+		if kept != version {
+			t.Errorf("it kept version %d", kept)
+		}
+	case <-soon(t).Done():
+		t.Error("nothing keeps its version")
+	}
+}
+
+func TestP4dADownloadGoesOnThoughItsVersionHasBeenGivenAnotherNumber(t *testing.T) {
+	var isDown atomic.Bool
+	s := newStore(t, oneConnection, through(t, func(bool, *frame.Frame) bool { return !isDown.Swap(false) }))
+	must(0, s.KeepOld(t.Context(), s.bucket, keelhaul.Forever, nil))
+	body := random(24 * mib)
+	s.put("a", body)
+	r := must(s.Get(t.Context(), s.bucket, "a", nil))
+	defer r.Close()
+	must(s.DeleteVersion(t.Context(), s.bucket, "a", s.put("a", nil).Version, nil))
+	isDown.Store(true)
+	if !bytes.Equal(must(io.ReadAll(r)), body) {
+		t.Error("it gave other bytes")
+	}
+}
+
 func TestAWriteWhoseOwnKeyHasExpiredUnusedTakesAnother(t *testing.T) {
 	var hasRefused atomic.Bool
 	s := newStore(t, through(t, func(fromClient bool, f *frame.Frame) bool {

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"runtime"
 	"sync/atomic"
 	"testing"
 
@@ -58,6 +59,31 @@ func TestABufferIsDrainedOnlyByAPutThatSucceeds(t *testing.T) {
 	if s.expect("a", []byte("whole")); body.Len() > 0 {
 		t.Error("the buffer was not drained")
 	}
+}
+
+func TestP2cAPipeWhoseFirstBytesCameAfterItsPutHadEndedIsSpent(t *testing.T) {
+	s := newStore(t)
+	s.put("a", []byte("old"))
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	body := &lateStart{bytes.NewBufferString("header, frames")}
+	expectFailure(t, errorOf(s.Put(ctx, s.bucket, "a", body, nil)), context.Canceled)
+	expectFailure(t, errorOf(s.Put(t.Context(), s.bucket, "a", body, nil)), keelhaul.ErrSourceSpent)
+	s.expect("a", []byte("old"))
+}
+
+// lateStart gives its header only once the upload has ended.
+type lateStart struct{ *bytes.Buffer }
+
+func (l *lateStart) WriteTo(w io.Writer) (int64, error) {
+	if l.String() == "frames" {
+		return l.Buffer.WriteTo(w)
+	}
+	for errorOf(w.Write(nil)) == nil {
+		runtime.Gosched()
+	}
+	n, err := w.Write(l.Next(len("header, ")))
+	return int64(n), err
 }
 
 func TestAReaderThatCanBeResetIsRepeatedOnlyIfItStartsAnew(t *testing.T) {

@@ -5,6 +5,7 @@ go 1.26.0
 require (
 	github.com/keelhaul/keelhaul/sdk/go v0.0.0
 	gocloud.dev v0.51.0
+	google.golang.org/protobuf v1.36.12
 )
 
 require (
@@ -32,7 +33,6 @@ require (
 	google.golang.org/api v0.308.0 // indirect
 	google.golang.org/genproto/googleapis/rpc v0.0.0-20261019180522-ce908d29299b // indirect
 	google.golang.org/grpc v1.84.0 // indirect
-	google.golang.org/protobuf v1.36.12 // indirect
 )
 
 replace github.com/keelhaul/keelhaul/sdk/go => ../

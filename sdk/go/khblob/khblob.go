@@ -28,6 +28,7 @@ import (
 	"net/url"
 	"runtime"
 	"strings"
+	"sync"
 
 	"gocloud.dev/blob"
 	"gocloud.dev/blob/driver"
@@ -78,6 +79,7 @@ type bucket struct {
 	client     *keelhaul.Client
 	name       string
 	ownsClient bool
+	open       sync.Map // by its *driver.ReaderOptions, the *series of each of the CDK's readers
 }
 
 func (b *bucket) Attributes(ctx context.Context, key string) (*driver.Attributes, error) {
@@ -209,7 +211,7 @@ func (b *bucket) NewRangeReader(ctx context.Context, key string, offset, length 
 	if version := r.Info().Version; options.Version != version {
 		pin(opts, version)
 	}
-	return reader{r}, nil
+	return b.join(ctx, key, opts, r), nil
 }
 
 // pin keeps a reader on its version. After a seek the CDK opens another of ours, and all that the
@@ -225,7 +227,10 @@ func pin(opts *driver.ReaderOptions, version uint64) {
 	}
 }
 
-type reader struct{ *keelhaul.Reader }
+type reader struct {
+	*keelhaul.Reader
+	leave func()
+}
 
 func (r reader) Attributes() *driver.ReaderAttributes {
 	info := r.Info()

@@ -5,11 +5,14 @@ import (
 	"io"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"gocloud.dev/blob"
+	"google.golang.org/protobuf/proto"
 
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/testcluster"
 )
 
@@ -43,4 +46,31 @@ func TestTheTransfersOfTheSharedTable(t *testing.T) {
 		return must(OpenBucket(far, h.bucket).NewReader(t.Context(), name, nil))
 	}
 	testcluster.TryReads(t, objects, open, func(name string) { must(0, b.Delete(t.Context(), name)) }, isDown.Store)
+}
+
+func TestP4dAReaderThatKeepsSeekingHasAStandIn(t *testing.T) {
+	h := newHarness(t)
+	var hasStandIn atomic.Bool
+	config := must(keelhaul.LoadConfig(""))
+	relay := cluster.Relay(t, config.Gateways[0], func(_ bool, f *frame.Frame) bool {
+		var request pb.Request
+		if f.Type == frame.Open && f.B == 0 && proto.Unmarshal(f.Bytes, &request) == nil && request.GetGet().GetVersion() != 0 {
+			hasStandIn.Store(true)
+		}
+		return true
+	})
+	config.Gateways, config.NoDiscovery = []string{relay}, true
+	far := must(keelhaul.New(config))
+	defer far.Close()
+	b := OpenBucket(far, h.bucket)
+	must(0, b.WriteAll(t.Context(), "a", []byte("bytes"), nil))
+	r := must(b.NewReader(t.Context(), "a", nil))
+	defer r.Close()
+	for began := time.Now(); !hasStandIn.Load(); time.Sleep(20 * time.Millisecond) {
+		if time.Since(began) > 2*time.Minute {
+			t.Fatal("nothing keeps its version")
+		}
+		must(r.Seek(1, io.SeekStart))
+		must(r.Read(make([]byte, 1)))
+	}
 }
