@@ -493,15 +493,18 @@
 - [fsspec acted on other objects than it was given](bugs/fsspec-acts-on-other-objects-than-it-was-given.md).
 - [A file behind one of fsspec's caches was saved after an exception](bugs/fsspec-cache-saves-after-an-exception.md).
 - [Behind one of fsspec's caches, `exists` took an outage for an absence](bugs/fsspec-cache-takes-an-outage-for-an-absence.md).
+- [A cache's failed transaction saved some of its writes](bugs/fsspec-cache-writes-past-its-transaction.md).
 - [A transaction of fsspec's `filecache` failed, and took effect](bugs/fsspec-caches-transaction-fails-and-takes-effect.md).
 - [One call of fsspec's `cat_ranges` gave bytes of two versions](bugs/fsspec-cat-ranges-mixes-two-versions.md).
 - [A compressed write through fsspec ended cleanly, and saved nothing](bugs/fsspec-compressed-write-saves-nothing.md).
+- [The oldest fsspec's `dir::` took a folder for an object](bugs/fsspec-dir-layer-drops-a-last-slash.md).
 - [fsspec's constructors and caches dropped conditions and versions](bugs/fsspec-drops-keywords-in-constructors-and-caches.md).
 - [fsspec's exclusive open behind a cache replaced an object](bugs/fsspec-exclusive-open-behind-a-cache-replaces-an-object.md).
 - [fsspec's exclusive open called the resend of a saved write a failure](bugs/fsspec-exclusive-open-ignores-its-keys-result.md).
 - [One open fsspec file gave bytes of two versions](bugs/fsspec-file-mixes-two-versions.md).
 - [fsspec's `glob` left out folders that it could not list](bugs/fsspec-glob-is-short-after-an-outage.md).
 - [fsspec's guards were missed on other routes to the same call](bugs/fsspec-guards-are-missed-on-other-routes.md).
+- [fsspec's files guessed from their callers, and one that was entered by hand dropped its write](bugs/fsspec-guesses-from-frames.md).
 - [fsspec ignored conditions, keys, versions and modes](bugs/fsspec-ignores-keywords.md).
 - [fsspec left files out of a transfer, and hid the errors of a mapping](bugs/fsspec-leaves-files-out.md).
 - [fsspec's `get`, `copy` and `mv` left objects out](bugs/fsspec-leaves-out-names-that-are-no-paths.md).
@@ -513,6 +516,7 @@
 - [A wrapper's close saved half of a failed job](bugs/fsspec-saves-on-a-wrappers-close.md).
 - [fsspec took a name with brackets for a pattern](bugs/fsspec-takes-a-name-for-a-pattern.md).
 - [An fsspec transaction took in other threads' writes](bugs/fsspec-transaction-is-shared-by-all-threads.md).
+- [A transaction of many files was saved in part](bugs/fsspec-transaction-runs-out-of-slots.md).
 - [A transaction saved a failed step's Arrow stream](bugs/fsspec-transaction-saves-a-dropped-arrow-stream.md).
 - [An fsspec transaction saved some writes at once, and others over them](bugs/fsspec-transaction-saves-some-writes-at-once.md).
 - [An fsspec write went on after its call had ended](bugs/fsspec-write-outlasts-its-call.md).
@@ -526,6 +530,7 @@
 - [Running Go clients never used a gateway that had been added](bugs/go-clients-never-use-a-new-gateway.md).
 - [Go gave up on a gateway that it was not dialling](bugs/go-gives-up-on-a-gateway-that-it-does-not-dial.md).
 - [Go's `Put` saved a prefix of a file that shrank](bugs/go-put-saves-a-file-that-shrinks.md).
+- [Go's repeat of a put saved a pipe without its first bytes](bugs/go-repeat-saves-a-pipe-without-its-start.md).
 - [Go saved part of an upload whose context had ended](bugs/go-saves-part-of-a-cancelled-upload.md).
 - [A slow upload from a file was refused as too old](bugs/go-slow-file-outlives-its-key.md).
 - [A Go client queued its uploads on one connection, behind stalled ones](bugs/go-transfers-queue-behind-stalled-ones.md).
@@ -535,9 +540,14 @@
 - [`khblob` ignored the path of its URL](bugs/khblob-ignores-the-path-of-its-url.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
+- [A mirror could not copy from a source that could confirm no write](bugs/mirror-cannot-start-from-last-copies.md).
 - [A mirror followed a source that had gone back, and overwrote what others had written](bugs/mirror-destroys-the-only-copies.md).
+- [A mirror disowned its copies after two recoveries of its destination](bugs/mirror-disowns-copies-after-two-recoveries.md).
 - [A mirror let a rewritten object expire, and a trial run lifted its guard](bugs/mirror-misses-a-rewrite.md).
+- [A mirror vouched for lost copies if as many had been lost before](bugs/mirror-misses-a-second-loss.md).
 - [A mirror followed a source that had been put back, once its cursor had expired](bugs/mirror-relents-once-its-cursor-expires.md).
+- [A mirror could send one object for ever](bugs/mirror-resends-without-bound.md).
+- [A mirror took a read from a gateway's cache for a sound copy](bugs/mirror-takes-a-cached-read-for-a-sound-copy.md).
 - [A mirror took others' writes for its own copies](bugs/mirror-takes-others-writes-for-copies.md).
 - [A mirror vouched for copies that its destination listed as lost](bugs/mirror-vouches-for-lost-copies.md).
 - [A mirror vouched for objects that its destination lacked, or could not read](bugs/mirror-vouches-for-what-is-not-there.md).
@@ -561,6 +571,7 @@
 - [Operators' commands panicked if their output could not be written](bugs/operators-commands-panic-on-a-closed-output.md).
 - [Some patterns chose other names than they said](bugs/patterns-choose-other-names.md).
 - [A paused download that had no stream lost its version](bugs/paused-download-with-no-stream-loses-its-version.md).
+- [A paused follow lost its version](bugs/paused-follow-loses-its-version.md).
 - [Paused uploads hung after a short outage](bugs/paused-uploads-hang-after-a-short-outage.md).
 - [A Python writer that one native thread closed for another saved half a job](bugs/python-close-between-native-threads-saves-half-a-job.md).
 - [A Python writer that another thread closed saved half a job](bugs/python-close-from-another-job.md).
@@ -575,6 +586,7 @@
 - [A Python writer that a signal's handler closed saved half a job](bugs/python-signal-handler-saves-half-a-job.md).
 - [Threads that shared a Python writer saved other bytes than they wrote](bugs/python-writer-shared-by-threads.md).
 - [A reader of ranges lost its version while it rested](bugs/reader-of-ranges-loses-its-version.md).
+- [A reader that sought lost its version](bugs/reader-that-seeks-loses-its-version.md).
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [An S3 request of two commits was refused after the first](bugs/refused-after-the-first-commit.md). A key without `manage` saved an unlocked object, and got a `500`.
 - [Operators' commands changed things before they were refused](bugs/refused-commands-change-things.md).
@@ -593,6 +605,7 @@
 - [A rotation replaced no key, or signed with the wrong one](bugs/rotation-replaces-no-key.md).
 - [A running mirror vouched for copies that had been deleted or replaced](bugs/running-mirror-misses-deletes-at-its-destination.md).
 - [A Rust reader ended cleanly after its error](bugs/rust-reader-ends-cleanly-after-an-error.md).
+- [A paused download whose bytes had all come lost its version](bugs/short-download-loses-its-version.md).
 - [A call with a short timeout spent all of it at a gateway that lacked a shard](bugs/short-timeout-ends-at-a-gateway-that-lacks-a-shard.md).
 - [Every transaction of fsspec's `simplecache` failed at its end](bugs/simplecache-transaction-fails-with-nothing-to-save.md).
 - [Time spent reading a file counted against the timeout](bugs/slow-file-counts-against-the-timeout.md).
@@ -604,8 +617,10 @@
 - [`cluster start` succeeded for a node that took long to refuse its folder](bugs/start-succeeds-for-a-node-that-fails-late.md).
 - [`cluster start` succeeded for a node that then refused its data folder](bugs/start-succeeds-for-a-node-that-refuses-its-folder.md).
 - [`cluster start` took another program's answer for the node's](bugs/start-takes-a-stranger-for-the-node.md).
+- [A stopped mirror followed a source of several shards that had been put back](bugs/stopped-mirror-follows-snapshots-of-shards.md).
 - [`sync --delete --include` deleted a folder that it could not list](bugs/sync-delete-empties-a-folder-it-cannot-read.md).
 - [`sync --delete` deleted a playlist that was being replaced](bugs/sync-deletes-a-file-that-is-being-replaced.md).
+- [Tagging an object cut its paused downloads](bugs/tagging-cuts-a-download.md).
 - [A mirror, a sync and a log each trusted something that had changed](bugs/the-same-name-for-something-else.md).
 - [A topology's invisible slips were taken as typed](bugs/topology-takes-slips-as-typed.md).
 - [A transfer timed out for time that was not its own](bugs/transfer-is-blamed-for-time-that-was-not-its-own.md).

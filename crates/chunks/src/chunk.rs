@@ -95,7 +95,7 @@ impl Destination {
         priority: Priority,
         is_new_work: bool,
     ) -> Result<Chunk, Error> {
-        let (mut tries, StorageClient { shared, scope }) = (0, &self.storage);
+        let (mut tries, StorageClient { shared, scope, .. }) = (0, &self.storage);
         loop {
             let topology = self.storage.topology();
             let group = self.choose_group(&topology, priority, is_new_work && tries == 0)?;
@@ -310,7 +310,7 @@ impl OpenChunk {
         let coded = CodedChunk::new(self.chunk).zip(self.pieces.as_mut());
         let (coded, pieces) = coded.expect("only a coded chunk is given stripes");
         let mut cells = pieces.add(&coded, blocks, lease);
-        let StorageClient { shared, scope } = &self.destination.storage;
+        let StorageClient { shared, scope, .. } = &self.destination.storage;
         shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
         self.copies.append(scope, guard, |node| {
             let index = coded.index_at(position_of(&self.nodes, node));

@@ -92,6 +92,7 @@ impl Default for Config {
 pub struct StorageClient {
     pub(crate) shared: Arc<Shared>,
     pub(crate) scope: RequestScope,
+    is_uncached: bool,
 }
 
 pub(crate) struct Shared {
@@ -139,14 +140,27 @@ impl StorageClient {
             stripes,
             metrics: Metrics::default(),
         });
-        Self { shared, scope: RequestScope::default() }
+        Self { shared, scope: RequestScope::default(), is_uncached: false }
     }
 
     /// A handle whose reads and writes belong to one request. It notes in `waits` which nodes that
     /// request is waiting for.
     #[must_use]
     pub fn for_request(&self, context: RequestContext, waits: Waits) -> Self {
-        Self { shared: self.shared.clone(), scope: RequestScope { context, waits } }
+        Self {
+            shared: self.shared.clone(),
+            scope: RequestScope { context, waits },
+            is_uncached: false,
+        }
+    }
+
+    /// If `is_uncached`, its reads show what the storage nodes have.
+    pub fn uncached_if(self, is_uncached: bool) -> Self {
+        Self { is_uncached, ..self }
+    }
+
+    pub(crate) fn cache(&self) -> Option<&Arc<Cache>> {
+        self.shared.config.cache.as_ref().filter(|_| !self.is_uncached)
     }
 
     /// Lets so many links be open at once, if that is more than before. Any others take turns.

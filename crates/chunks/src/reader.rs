@@ -230,8 +230,8 @@ impl Reader {
 
     /// Where a bulk read of `chunk` waits, holding no memory, while its node has enough to do.
     fn queue(&self, start: u64, chunk: &Chunk) -> Option<FairQueue> {
-        let (wanted, cache) = (self.wanted(start, chunk), &self.storage.shared.config.cache);
-        if wanted.is_small() || cache.as_ref().is_some_and(|cache| cache.has(wanted)) {
+        let (wanted, cache) = (self.wanted(start, chunk), self.storage.cache());
+        if wanted.is_small() || cache.is_some_and(|cache| cache.has(wanted)) {
             return None;
         }
         Some(first_node(&self.storage, wanted)?.read_queue.clone())
@@ -251,7 +251,7 @@ impl Reader {
         guess: Option<Guess>,
     ) {
         let wanted @ Wanted { first_block, .. } = self.wanted(start, &chunk);
-        let source = self.storage.shared.config.cache.as_ref().map(|cache| {
+        let source = self.storage.cache().map(|cache| {
             let (source, count) = cache.find(wanted, lease.pages(), self.asked_to < self.furthest);
             drop(lease.split(lease.pages() - count));
             permit.take_if(|_| !matches!(source, Source::Storage(_)));
@@ -274,7 +274,7 @@ impl Reader {
             let _permit = permit;
             let wanted = Wanted { chunk: &chunk, first_block, scope: &storage.scope };
             let from_storage = |lease| Box::pin(read(&storage, wanted, early, lease, &account));
-            let blocks = match storage.shared.config.cache.as_ref().zip(source) {
+            let blocks = match storage.cache().zip(source) {
                 Some((cache, source)) => {
                     let is_shared = matches!(source, Source::Shared(..));
                     let node = is_shared.then(|| first_node(&storage, wanted)).flatten();

@@ -29,6 +29,7 @@ pub struct Client {
     pub(crate) subchannel: Option<usize>,
     /// In blocks.
     pub(crate) read_ahead: Option<u32>,
+    pub(crate) is_uncached: bool,
     pub(crate) observer: Option<Arc<dyn Observer>>,
     pub(crate) proxied: Option<Arc<crate::Proxied>>,
 }
@@ -115,6 +116,7 @@ impl Builder {
             limits,
             subchannel: None,
             read_ahead: None,
+            is_uncached: false,
             proxied: None,
             observer,
         })
@@ -176,6 +178,12 @@ impl Client {
     pub fn with_read_ahead(&self, bytes: u64) -> Self {
         let blocks = u32::try_from(bytes / BLOCK_SIZE as u64).unwrap_or(u32::MAX);
         Self { read_ahead: Some(blocks), ..self.clone() }
+    }
+
+    /// A view whose gets go past the gateways' caches, and so show what the storage nodes have.
+    #[must_use]
+    pub fn uncached(&self) -> Self {
+        Self { is_uncached: true, ..self.clone() }
     }
 
     /// A view whose attempts and streams go to `observer`, in place of the builder's.

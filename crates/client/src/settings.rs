@@ -59,8 +59,23 @@ impl Client {
     /// Whether the bucket has lost objects, and whether its cluster has been put back to before an earlier
     /// answer's lineage, unless `since` is empty (O-110). An older cluster knows of neither.
     pub async fn bucket_standing(&self, bucket: &str, since: &[u8]) -> Result<BucketStanding> {
+        self.standing(bucket, since, true).await
+    }
+
+    /// Only its losses, which need no shard but the root.
+    pub async fn bucket_losses(&self, bucket: &str) -> Result<BucketStanding> {
+        self.standing(bucket, &[], false).await
+    }
+
+    async fn standing(
+        &self,
+        bucket: &str,
+        since: &[u8],
+        of_every_shard: bool,
+    ) -> Result<BucketStanding> {
         let (bucket, standing_since) = (bucket.to_owned(), Some(since.to_vec()));
-        let asked = ConfigureBucket { bucket, standing_since, ..Default::default() };
+        let asked =
+            ConfigureBucket { bucket, standing_since, of_every_shard, ..Default::default() };
         let request = |_| Request::ConfigureBucket(asked.clone());
         Operation::read(self).call(request, Reply::Body, |_| None).await
     }

@@ -184,7 +184,12 @@ impl<'a> Follower<'a> {
         let source = follower.source().await?;
         let (metadata, object) = (source.metadata.clone(), source.object.clone());
         let head = encode(&FollowStart {
-            upload: ticket.encode_to_vec(),
+            // The version may have a higher number by now.
+            upload: if follow.upload.is_empty() {
+                ticket.encode_to_vec()
+            } else {
+                follow.upload.clone()
+            },
             salt: next.salt,
             metadata,
             object,

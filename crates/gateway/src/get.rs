@@ -133,7 +133,9 @@ impl<'a> Download<'a> {
         // Once a download has to wait for its client, the client's deadline has been met (O-75).
         let can_send = || call.stream.room(0).now_or_never().is_some();
         let deadline = call.context.deadline.filter(|_| is_small && can_send());
-        let storage = &call.storage(RequestContext { priority, deadline, ..*call.context });
+        let storage = &call
+            .storage(RequestContext { priority, deadline, ..*call.context })
+            .uncached_if(get.uncached);
         let account = if is_small { &call.stream.small_account() } else { call.stream.account() };
         call.activity.located(account);
         let guess = guess.filter(|_| is_small);

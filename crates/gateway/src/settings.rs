@@ -62,7 +62,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         catalog.buckets().fence_expiry(bucket).await?;
     }
     if let Some(since) = request.standing_since.filter(|_| changes.is_empty()) {
-        return crate::standing::of(call, bucket, &since).await;
+        return crate::standing::of(call, bucket, &since, request.of_every_shard).await;
     } else if changes.is_empty() {
         return send_settings(call, catalog, bucket).await;
     }

@@ -88,10 +88,14 @@ impl Copier {
         if pair.to.is_empty() || pair.from.is_empty() {
             return Ok(());
         }
+        let mut most_at_once = LARGE_BYTES;
         loop {
             // Boxed, so that the many names which wait do not carry room for it.
-            match Box::pin(self.attempt(&pair, size, rivals)).await {
-                Err(Error::Dest(error)) if error.cause_kind() == ErrorKind::ConditionFailed => {}
+            match Box::pin(self.attempt(&pair, size, rivals, most_at_once)).await {
+                Err(Error::Dest(error)) if error.cause_kind() == ErrorKind::ConditionFailed => {
+                    // It may fail each time, so the bytes now go ahead of the condition.
+                    most_at_once = SMALL_BYTES;
+                }
                 result => return result,
             }
         }
@@ -109,7 +113,13 @@ impl Copier {
         Pair { from: self.route.source.full_name(name), to: self.route.dest.full_name(name) }
     }
 
-    async fn attempt(&self, pair: &Pair, size: u64, rivals: Rivals) -> Result<()> {
+    async fn attempt(
+        &self,
+        pair: &Pair,
+        size: u64,
+        rivals: Rivals,
+        most_at_once: u64,
+    ) -> Result<()> {
         let probed = probe(&self.dest, &self.route.dest.bucket, &pair.to).await;
         let (found, seen) = probed.map_err(Error::Dest)?;
         // A get saves a round trip if the bytes are needed, and wastes the link if they are not.
@@ -161,7 +171,7 @@ impl Copier {
                     Some(body) => body,
                     None => self.open(pair, version).await.map_err(Error::Source)?,
                 };
-                match wanted.size <= LARGE_BYTES {
+                match wanted.size <= most_at_once {
                     true => self.put(pair, seen, body).await?,
                     false => Box::pin(self.put_in_parts(pair, seen, body)).await?,
                 }
@@ -191,8 +201,11 @@ impl Copier {
     /// A recovery can bring back a record whose bytes have been freed. If this errs, they are only sent again.
     async fn can_be_read(&self, pair: &Pair) -> bool {
         let read = async {
-            let mut download =
-                self.dest.get(&self.route.dest.bucket, &pair.to, Default::default()).await?;
+            let mut download = self
+                .dest
+                .uncached()
+                .get(&self.route.dest.bucket, &pair.to, Default::default())
+                .await?;
             while download.next().await?.is_some() {}
             keelhaul_client::Result::<()>::Ok(())
         };

@@ -24,8 +24,9 @@ pub enum Error {
     NoFeed,
     /// The destination may have the only copy of writes that the source has lost.
     #[error(
-        "the source has been recovered or replaced, so the destination may have newer objects than it \
-         has. Copy those back, and then run this mirror once with --forget"
+        "the source has been recovered or replaced, or can no longer show that it has not, so the \
+         destination may have newer objects than it has. Copy those back, and \
+         then run this mirror once with --forget"
     )]
     SourceWentBack,
     /// The place of another mirror, which has some of the same names, shows that.

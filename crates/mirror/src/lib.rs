@@ -10,6 +10,7 @@ mod copier;
 mod echoes;
 mod error;
 mod lanes;
+mod losses;
 mod mark;
 mod metrics;
 mod mirror;

@@ -13,6 +13,7 @@ use crate::copier::Copier;
 use crate::echoes::Echoes;
 use crate::error::{Error, Result};
 use crate::lanes::Lanes;
+use crate::losses::Losses;
 use crate::metrics::Metrics;
 use crate::place;
 use crate::route::Route;
@@ -91,6 +92,8 @@ impl Mirror {
 
     /// Saves the place that a [run](Self::run) had reached, if the destination answers soon.
     pub async fn close(self) {
+        // So that its lineage covers the last copies too.
+        _ = timeout(LAST_SAVE_TIME / 3, self.is_as_it_was(&mut None)).await;
         _ = timeout(LAST_SAVE_TIME, self.save()).await;
     }
 
@@ -129,9 +132,10 @@ impl Mirror {
                     }
                 }
             };
+            let mut losses = None;
             let keep_asking = async {
                 // The copies meet any outage too, and report it.
-                while self.is_as_it_was().await.unwrap_or(true) {
+                while self.is_as_it_was(&mut losses).await.unwrap_or(true) {
                     sleep(SAVE_EVERY).await;
                 }
             };
@@ -143,7 +147,7 @@ impl Mirror {
                     continue;
                 }
             };
-            if has_caught_up && !self.is_as_it_was().await? {
+            if has_caught_up && !self.is_as_it_was(&mut losses).await? {
                 continue;
             }
             if self.save().await? && has_caught_up {
@@ -152,18 +156,19 @@ impl Mirror {
         }
     }
 
-    /// Whether the source has not been put back, and the destination has lost no more objects.
-    async fn is_as_it_was(&self) -> Result<bool> {
-        let (Route { source, dest, .. }, lineage) =
-            (&self.route, self.place.borrow().lineage.clone());
-        let source =
-            self.source.bucket_standing(&source.bucket, &lineage).await.map_err(Error::Source)?;
-        let dest = self.dest.bucket_standing(&dest.bucket, &[]).await.map_err(Error::Dest)?;
-        if source.went_back || dest.lost_objects > self.place.borrow().dest_losses {
+    /// Whether the source has not been put back, and the destination has lost no more objects than those `noted`.
+    async fn is_as_it_was(&self, noted: &mut Option<Losses>) -> Result<bool> {
+        let (bucket, lineage) = (&self.route.source.bucket, self.place.borrow().lineage.clone());
+        let source = self.source.bucket_standing(bucket, &lineage).await.map_err(Error::Source)?;
+        let losses = Losses::at(&self.dest, &self.route).await?;
+        let are_known = losses.are_known_to(&self.place.borrow(), noted.as_ref());
+        if source.went_back || source.unproven || !are_known {
             return Ok(false);
         }
-        self.place
-            .send_modify(|it| (it.lineage, it.dest_losses) = (source.lineage, dest.lost_objects));
+        self.place.send_modify(|place| {
+            place.lineage = source.lineage;
+            noted.insert(losses).note_in(place);
+        });
         Ok(true)
     }
 

@@ -8,15 +8,13 @@ use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
 
 use crate::error::{Error, Result};
+use crate::losses::Losses;
 use crate::names;
 use crate::place::{self, Saved};
 use crate::route::{Folder, Route};
 
 /// For so long a mirror goes on copying between two saves of its place.
 const LAST_COPIES_MS: u64 = 2500;
-
-/// A place remembers so many recoveries of its destination.
-const MAX_ORIGINS: usize = 16;
 
 pub(crate) struct Start<'a> {
     pub(crate) source: &'a Client,
@@ -40,6 +38,8 @@ impl Start<'_> {
     pub(crate) async fn from(&self, Saved { own, overlapping }: Saved) -> Result<Option<Place>> {
         let Route { source, dest, deletes, .. } = self.route;
         let mut place = self.new_place(own.as_ref()).await?;
+        let losses = Losses::at(self.dest, self.route).await?;
+        losses.note_in(&mut place);
         for (other, saved) in overlapping.iter().filter(|_| own.is_none()) {
             if self.since(saved, &place).await? == Since::WentBack {
                 return Err(Error::SourceWentBackFor(other.clone()));
@@ -55,16 +55,19 @@ impl Start<'_> {
                         .await?;
                 }
                 return Err(Error::SourceWentBack);
-            } else if place.dest_losses > saved.dest_losses {
+            } else if !losses.are_known_to(&saved, None) {
                 reason = "the destination has lost objects";
             } else if saved.dest_origin == place.dest_origin {
-                let Place { cursor, compared_to, adopted_ms, lineage, dest_losses, .. } = place;
+                let Place {
+                    cursor, compared_to, adopted_ms, lineage, dest_losses, lost_names, ..
+                } = place;
                 let lacks_deletes = *deletes && !saved.deletes;
                 place = Place {
                     deletes: *deletes,
                     adopted_ms,
                     lineage,
                     dest_losses,
+                    lost_names,
                     is_refused: false,
                     ..saved
                 };
@@ -95,7 +98,7 @@ impl Start<'_> {
     }
 
     async fn new_place(&self, own: Option<&Place>) -> Result<Place> {
-        let Route { source, dest, deletes, .. } = self.route;
+        let Route { source, deletes, .. } = self.route;
         // A mirror from before there were marks has made its last copies about when it last vouched.
         let adopted_ms =
             own.and_then(|it| it.adopted_ms.or(it.complete_ms.map(|it| it + LAST_COPIES_MS)));
@@ -108,17 +111,11 @@ impl Start<'_> {
                 .await
                 .map_err(Error::Source)?
                 .lineage,
-            dest_losses: self
-                .dest
-                .bucket_standing(&dest.bucket, &[])
-                .await
-                .map_err(Error::Dest)?
-                .lost_objects,
             began_ms: now_ms(),
             deletes: *deletes,
             source_origin: self.source.origin().await.map_err(Error::Source)?,
             dest_origin: self.dest.origin().await.map_err(Error::Dest)?,
-            former_origins: own.iter().flat_map(|it| it.dest_origins()).take(MAX_ORIGINS).collect(),
+            former_origins: own.map(Place::dest_origins).unwrap_or_default(),
             id: rand::random(),
             adopted_ms: adopted_ms.or(Some(self.dest.date_ms().await.map_err(Error::Dest)?)),
             ..Place::default()
@@ -126,21 +123,25 @@ impl Start<'_> {
     }
 
     async fn since(&self, saved: &Place, now: &Place) -> Result<Since> {
-        match self.cursor_after(WatchFrom::Cursor(saved.cursor.clone())).await {
-            _ if saved.source_origin != now.source_origin => Ok(Since::WentBack),
-            Ok(_) => Ok(Since::InTheFeed),
+        let has_expired = match self.cursor_after(WatchFrom::Cursor(saved.cursor.clone())).await {
+            _ if saved.source_origin != now.source_origin => return Ok(Since::WentBack),
+            Ok(_) => false,
             // One that is invalid is another cluster's.
             Err(error) if error.feed_went_back() || error.kind() == ErrorKind::Invalid => {
-                Ok(Since::WentBack)
+                return Ok(Since::WentBack);
             }
-            Err(error) if error.kind() == ErrorKind::CursorExpired => {
-                let standing =
-                    self.source.bucket_standing(&self.route.source.bucket, &saved.lineage).await;
-                let went_back = saved.is_refused || standing.map_err(Error::Source)?.went_back;
-                Ok(if went_back { Since::WentBack } else { Since::Expired })
-            }
-            Err(error) => Err(Error::of_feed(error)),
-        }
+            Err(error) if error.kind() == ErrorKind::CursorExpired => true,
+            Err(error) => return Err(Error::of_feed(error)),
+        };
+        // A feed that has been trimmed just up to the cursor takes it, whatever came before.
+        let standing = self.source.bucket_standing(&self.route.source.bucket, &saved.lineage).await;
+        let standing = standing.map_err(Error::Source)?;
+        Ok(match has_expired {
+            _ if standing.went_back => Since::WentBack,
+            false => Since::InTheFeed,
+            true if saved.is_refused || standing.unproven => Since::WentBack,
+            true => Since::Expired,
+        })
     }
 
     async fn cursor_after(&self, from: WatchFrom) -> keelhaul_client::Result<String> {

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 use crate::now_ms;
 use crate::object::BucketSettings;
 
+/// A place remembers so many recoveries of its destination.
+const MAX_ORIGINS: usize = 17;
+
 /// The content of a mirror's document in its destination's settings.
 #[derive(Clone, PartialEq, Message)]
 pub struct Place {
@@ -56,9 +59,12 @@ pub struct Place {
     /// So many objects were known to be lost at the destination. While any is, a comparison reads each copy.
     #[prost(uint64, tag = "15")]
     pub dest_losses: u64,
-    /// The last few values that `dest_origin` has had before, latest first.
+    /// The last few other origins that the destination has had, latest first.
     #[prost(uint64, repeated, tag = "16")]
     pub former_origins: Vec<u64>,
+    /// A digest of which objects those `dest_losses` were.
+    #[prost(uint64, tag = "17")]
+    pub lost_names: u64,
 }
 
 impl Place {
@@ -68,7 +74,7 @@ impl Place {
     /// The present one, and then the former ones.
     pub fn dest_origins(&self) -> Vec<u64> {
         let former = self.former_origins.iter().copied().filter(|it| *it != self.dest_origin);
-        [self.dest_origin].into_iter().chain(former).collect()
+        [self.dest_origin].into_iter().chain(former).take(MAX_ORIGINS).collect()
     }
 
     /// How long ago the destination was complete, or else how long the first copy has taken.
@@ -117,9 +123,15 @@ impl fmt::Display for Report {
 }
 
 /// For a bucket that may have lost objects: no place vouches for it until a mirror has compared again.
-pub fn withdraw_claims(settings: &mut BucketSettings) {
+///
+/// Its copies may keep the `origin` that has ended as their id, though no mirror has seen that.
+pub fn withdraw_claims(settings: &mut BucketSettings, origin: u64) {
     for (_, content) in settings.documents.iter_mut().filter(|it| it.0.starts_with(Place::PREFIX)) {
-        if let Ok(place) = Place::decode(&content[..]) {
+        if let Ok(mut place) = Place::decode(&content[..]) {
+            if !place.dest_origins().contains(&origin) {
+                place.former_origins.insert(0, origin);
+                place.former_origins.truncate(MAX_ORIGINS);
+            }
             let began_ms = place.complete_ms.unwrap_or(place.began_ms);
             *content = Place { complete_ms: None, began_ms, id: place.id.wrapping_add(1), ..place }
                 .encode_to_vec();

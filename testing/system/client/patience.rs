@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use keelhaul_client::store::Store;
 use keelhaul_client::{
     Config, DeleteOptions, ErrorKind, FollowOptions, GetOptions, ObjectSource, PutOptions,
+    SetOptions,
 };
 use keelhaul_lab::farm::{BUCKET, Farm, client_at, connect};
 use keelhaul_lab::one_minute::eventually;
@@ -41,9 +43,13 @@ async fn p4_d_a_paused_download_that_has_lost_its_stream_keeps_its_version() {
     let (store, path) = (Store::new(farm.client.clone(), BUCKET), "ranged".into());
     let pinned = store.pinned(&store.head(&path).await.unwrap()).unwrap();
     pinned.get_range(&path, 0..1).await.unwrap();
+    farm.put("followed", &body).await;
+    let follow = farm.client.follow(BUCKET, "followed", FollowOptions::default()).await.unwrap();
     farm.client.drop_connections();
+    let version = Some(farm.put("short", &body.slice(..100 * KIB)).await.version);
+    let _short = farm.client.get(BUCKET, "short", GetOptions::default()).await.unwrap();
     // Each name that nobody reads shows that `grace` has passed once more.
-    for names in [&["reclaimed", "cut", "ranged", "unread"][..], &["later"]] {
+    for names in [&["reclaimed", "cut", "ranged", "followed", "short", "unread"][..], &["later"]] {
         let last = names[names.len() - 1];
         let version = Some(farm.put(last, &body.slice(..MIB)).await.version);
         for name in names {
@@ -53,10 +59,27 @@ async fn p4_d_a_paused_download_that_has_lost_its_stream_keeps_its_version() {
             async || farm.read_with(last, GetOptions { version, ..Default::default() }).await;
         eventually("it has gone", async || read().await == Err(ErrorKind::VersionGone)).await;
     }
+    // All its bytes have come, but a shortage of memory would have it ask for them again.
+    farm.read_with("short", GetOptions { version, ..Default::default() }).await.unwrap();
     for download in downloads {
         assert!(download.bytes().await.unwrap() == body);
     }
+    assert!(follow.into_stream().try_collect::<Vec<_>>().await.unwrap().concat() == body);
     assert!(pinned.get_range(&path, 1..body.len() as u64).await.unwrap() == body[1..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_d_a_download_goes_on_though_its_version_has_been_given_another_number() {
+    let (farm, body) = (Farm::single().await, random_bytes(1, 24 * MIB));
+    let version = farm.put("a", &body).await.version;
+    let download = farm.client.get(BUCKET, "a", GetOptions::default()).await.unwrap();
+    let follow = farm.client.follow(BUCKET, "a", FollowOptions::default()).await.unwrap();
+    let renumber = SetOptions { in_place: true, ..SetOptions::default() };
+    farm.client.set(BUCKET, "a", renumber).await.unwrap();
+    assert!(farm.client.head(BUCKET, "a", None).await.unwrap().version > version);
+    farm.client.drop_connections();
+    assert!(download.bytes().await.unwrap() == body);
+    assert!(follow.into_stream().try_collect::<Vec<_>>().await.unwrap().concat() == body);
 }
 
 /// To the client's tasks, a leap of the clock is a time in which they stood still.

@@ -1,9 +1,10 @@
 //! The condition that a name has stayed absent.
 
 use keelhaul_client::{Condition, DeleteOptions, ErrorKind, PutOptions};
-use keelhaul_lab::{Cluster, eventually};
+use keelhaul_lab::{Cluster, MIB, eventually};
 
-use crate::sites::{BUCKET, Site, body};
+use crate::link::{Link, State};
+use crate::sites::{BUCKET, Running, Site, body, mirror};
 
 async fn probe(site: &Site, name: &str) -> Condition {
     site.client.probe(BUCKET, name).await.unwrap().1
@@ -42,4 +43,21 @@ async fn o_108_the_condition_stays_false_once_the_delete_is_forgotten() {
     eventually("the tombstone is purged", async || probe(&site, "never used").await != before)
         .await;
     assert_eq!(put_if(&site, "a", before).await, Err(ErrorKind::ConditionFailed));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_arrives_though_its_names_number_rises_whenever_its_bytes_are_on_their_way() {
+    let [east, west] = Site::pair();
+    let link = Link::to(&west).await;
+    east.put("film", 3 * MIB).await;
+    link.set(State::HeldAfter(MIB));
+    let _running = Running::start(mirror(&east.config(), &link.config, BUCKET, ""));
+    let has_arrived = async || {
+        if link.is_holding() {
+            west.client.raise_absences(BUCKET).await.unwrap();
+            link.set(State::HeldAfter(MIB));
+        }
+        west.contents(BUCKET).await == east.contents(BUCKET).await
+    };
+    eventually("it has arrived", has_arrived).await;
 }

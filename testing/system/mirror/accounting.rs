@@ -373,3 +373,19 @@ async fn a_copy_is_known_though_its_id_is_that_of_an_earlier_recovery() {
     east.put("film", 2).await;
     east.mirror_once(&west, "");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_is_known_after_recoveries_that_no_mirror_has_seen() {
+    let [east, west] = Site::pair();
+    east.put("film", 1).await;
+    east.mirror_once(&west, "");
+    for _ in 0..2 {
+        west.cluster.terminate("serve");
+        west.cluster.recover(&[]);
+        west.cluster.start_server(&[]);
+        west.run("bucket set kh://masters --keep-old 1d");
+    }
+    east.put("film", 2).await;
+    east.mirror_once(&west, "");
+    assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+}

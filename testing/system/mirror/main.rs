@@ -9,6 +9,8 @@ mod copying;
 mod faults;
 mod guides;
 mod link;
+mod losses;
 mod rivals;
 mod role;
 mod sites;
+mod snapshots;

@@ -1,24 +1,91 @@
 //! Whether a whole cluster has been put back from a copy, which only someone outside it can notice (O-110).
 
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use keelhaul_model::ShardId;
 use keelhaul_model::note::{HISTORY_KEY, History, Mark, Order};
+use keelhaul_model::object::BucketStanding;
 use prost::Message;
 
+use crate::transport::Proof;
 use crate::{Catalog, Error, Result};
 
-impl Catalog {
-    /// The mark of the root's last confirmed write, and whether it lacks the `earlier` one.
-    pub async fn lineage(&self, earlier: Option<Mark>) -> Result<(Mark, bool)> {
-        let (root, retry) = (&self.router.maps.root.shard, &mut self.router.retry());
-        loop {
-            let confirmed = root.order(Order::default(), retry).await?.confirmed;
-            let [history] = root.values([HISTORY_KEY.into()], retry).await?;
-            let history = History::decode(history.unwrap_or_default())
-                .map_err(|it| Error::Corrupt(it.to_string()))?;
-            // A deposed leader may have given it.
-            if let Some(mark) = confirmed.filter(|it| history.tip(it.write) == *it) {
-                return Ok((mark, earlier.is_some_and(|it| history.lacks(&it, mark.write))));
-            }
-            retry.pause("the root shard is changing its leader").await?;
+/// Each answer has a whole history.
+const SHARDS_AT_ONCE: usize = 8;
+
+/// A mirror's place has little room beside its cursor, so it keeps only this much of most reigns' ids.
+const SHORT_ID: u64 = (1 << 28) - 1;
+
+/// The mark of each shard's last confirmed write. It begins as the root's [`Mark`] does.
+#[derive(Message)]
+struct Lineage {
+    #[prost(uint64, tag = "1")]
+    reign: u64,
+    #[prost(uint64, tag = "2")]
+    write: u64,
+    #[prost(fixed64, tag = "3")]
+    reign_id: u64,
+    /// For each other shard: its id, and then those three.
+    #[prost(uint64, repeated, tag = "4")]
+    others: Vec<u64>,
+}
+
+impl Lineage {
+    fn marks(&self) -> BTreeMap<u64, Mark> {
+        let root = [0, self.reign, self.write, self.reign_id];
+        let all = self.others.as_chunks().0.iter().copied().chain([root]);
+        let marks =
+            all.map(|[shard, reign, write, reign_id]| (shard, Mark { reign, write, reign_id }));
+        marks.filter(|(_, mark)| mark.reign != 0).collect()
+    }
+
+    fn add(&mut self, shard: ShardId, Mark { reign, write, reign_id }: Mark) {
+        match shard {
+            ShardId(0) => (self.reign, self.write, self.reign_id) = (reign, write, reign_id),
+            ShardId(id) => self.others.extend([id.into(), reign, write, reign_id & SHORT_ID]),
         }
+    }
+}
+
+impl Catalog {
+    /// The lineage of the root, or of every shard that has keys, and how it stands to an `earlier` one.
+    pub async fn lineage(&self, earlier: &[u8], of_every_shard: bool) -> Result<BucketStanding> {
+        let earlier = Lineage::decode(earlier).map_err(|it| Error::Invalid(it.to_string()))?;
+        let (mut earlier, map) = (earlier.marks(), self.refresh_map().await?);
+        let owners = map.ranges.iter().map(|it| it.shard).filter(|_| of_every_shard);
+        let shards = BTreeSet::from_iter(owners.chain([ShardId(0)]));
+        let mut tips = stream::iter(shards).map(|it| self.tip_of(it)).buffered(SHARDS_AT_ONCE);
+        let (mut lineage, mut standing) = (Lineage::default(), BucketStanding::default());
+        while let Some((shard, history, confirmed)) = tips.try_next().await? {
+            // A leader that can confirm nothing has still begun its reign.
+            let began = history.reigns.last().map_or(0, |it| it.after);
+            let tip = history.tip(confirmed.unwrap_or(began));
+            let mark = earlier.remove(&shard.0.into());
+            let is_ahead = |it: &Mark| confirmed.is_none() && it.reign == tip.reign;
+            lineage.add(shard, mark.filter(is_ahead).unwrap_or(tip));
+            let Some(mark) = mark else { continue };
+            let mut own = history.reigns.iter().filter(|it| it.number == mark.reign);
+            let own = own.find(|it| (it.id ^ mark.reign_id) & SHORT_ID == 0);
+            let mark = Mark { reign_id: own.map_or(mark.reign_id, |it| it.id), ..mark };
+            standing.went_back |= history.lacks(&mark, confirmed.unwrap_or(u64::MAX));
+            standing.unproven |= own.is_none();
+        }
+        standing.unproven |= !earlier.is_empty();
+        Ok(BucketStanding { lineage: lineage.encode_to_vec(), ..standing })
+    }
+
+    /// With the last write that its present reign has confirmed, if that is known.
+    async fn tip_of(&self, id: ShardId) -> Result<(ShardId, History, Option<u64>)> {
+        let retry = &mut self.router.retry();
+        let routes = self.router.maps.routes(retry).await?;
+        let gone = || Error::Unavailable(format!("shard {id} has just been removed"));
+        let shard = routes.shard(id).ok_or_else(gone)?.with(Proof::None);
+        let [history] = shard.values([HISTORY_KEY.into()], retry).await?;
+        let history = History::decode(history.unwrap_or_default())
+            .map_err(|it| Error::Corrupt(it.to_string()))?;
+        let confirmed = shard.order(Order::default(), retry).await?.confirmed;
+        let confirmed = confirmed.filter(|it| history.tip(it.write) == *it).map(|it| it.write);
+        Ok((id, history, confirmed))
     }
 }

@@ -40,8 +40,9 @@ impl Cursor {
 
     /// Checks that `start` goes on with the same object, from where the cursor is.
     pub(super) fn resume(&mut self, start: &GetStart) -> Result<(), Fault> {
-        // A version number alone could come round again, if the catalog was restored from a copy.
-        let identity = |o: &ObjectInfo| (o.version, o.size, o.checksum, o.modified_ms);
+        // The version's number shows nothing: it rises when the object is tagged or becomes current again,
+        // and could come round again if the catalog was restored from a copy.
+        let identity = |o: &ObjectInfo| (o.id(), o.size, o.checksum, o.modified_ms);
         if start.object.as_ref().map(identity) != Some(identity(&self.object)) {
             let reason = "another object has taken its place";
             return Err(Error::new(ErrorKind::VersionGone, reason).into());

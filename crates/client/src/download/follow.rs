@@ -15,6 +15,7 @@ use tokio::io::AsyncBufRead;
 use tokio::time::Instant;
 
 use super::inflow::{Arrival, EARLY_END, Inflow, reader_of};
+use super::stand_in::{KnownBy, stand_in};
 use super::{Chunk, PIECE_BYTES};
 use crate::error::Fault;
 use crate::operation::{Opening, Operation, Wait};
@@ -43,6 +44,8 @@ impl Client {
             ending: None,
         };
         follow.open(wait).await?;
+        let upload = KnownBy::Upload(follow.upload[..].into());
+        follow.inflow.set_stand_in(stand_in(self, bucket.into(), name.into(), upload));
         follow.operation.retry.waits_until = None;
         Ok(follow)
     }

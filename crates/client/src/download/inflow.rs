@@ -51,6 +51,10 @@ impl Inflow {
         self.0.lock().exchange = Some(exchange);
     }
 
+    pub(super) fn set_stand_in(&self, stand_in: StandIn) {
+        self.0.lock().stand_in = Some(stand_in);
+    }
+
     pub(super) fn take(&self) -> Option<Exchange> {
         let mut slot = self.0.lock();
         (slot.is_resting, slot.standing_in) = (false, None);

@@ -28,7 +28,7 @@ use self::inflow::{Arrival, EARLY_END, Inflow, reader_of};
 pub use self::ranges::Sink;
 pub(crate) use self::reclaim::Downloads;
 pub use self::stand_in::KeptVersion;
-use self::stand_in::stand_in;
+use self::stand_in::{KnownBy, stand_in};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation, Wait};
@@ -73,7 +73,8 @@ pub struct Download {
 impl Download {
     fn new(fetcher: Fetcher, cursor: Cursor, exchange: Option<Exchange>) -> Self {
         let Fetcher { operation: Operation { client, .. }, bucket, name } = &fetcher;
-        let stand_in = stand_in(client, bucket.clone(), name.clone(), cursor.object.version);
+        let stand_in =
+            stand_in(client, bucket.clone(), name.clone(), KnownBy::Number(cursor.object.version));
         let inflow = Inflow::new(client, exchange, Some(stand_in));
         Self { fetcher, cursor, inflow, error: None }
     }
@@ -235,6 +236,7 @@ impl Fetcher {
         mut accept: impl FnMut(GetStart) -> Result<T, Fault>,
     ) -> Result<(Exchange, T)> {
         let Self { operation, bucket, name } = self;
+        let uncached = operation.client.is_uncached;
         let request = |_| {
             request::Operation::Get(Get {
                 bucket: bucket.to_string(),
@@ -244,6 +246,7 @@ impl Fetcher {
                 version: options.version,
                 version_id: options.version_id,
                 wait_ms: wait.left_ms(),
+                uncached,
             })
         };
         // Only the head tells whether a download is small, which here means that its first credit

@@ -24,7 +24,15 @@ const MANY_BLOCKS: u32 = 80;
 pub(super) type StreamSlot = Mutex<SharedStream>;
 
 /// Starts a task that keeps a download's version.
-pub(super) type StandIn = Box<dyn Fn() -> AbortOnDropHandle<()> + Send>;
+pub(super) type StandIn = Box<dyn Fn(Need) -> AbortOnDropHandle<()> + Send>;
+
+/// How likely a download is to ask for its version again.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Need {
+    /// All its bytes have come, but may be taken back.
+    Possible,
+    Sure,
+}
 
 #[derive(Default)]
 pub(super) struct SharedStream {
@@ -35,7 +43,7 @@ pub(super) struct SharedStream {
     /// Its stream has been taken from it, and it has not been read since.
     pub(super) is_resting: bool,
     pub(super) stand_in: Option<StandIn>,
-    pub(super) standing_in: Option<AbortOnDropHandle<()>>,
+    pub(super) standing_in: Option<(Need, AbortOnDropHandle<()>)>,
 }
 
 /// A client's downloads.
@@ -95,9 +103,14 @@ impl SharedStream {
     }
 
     fn keep_version(&mut self) {
-        let has_failed = || self.exchange.as_ref().is_some_and(|it| it.stream.has_failed());
-        if self.standing_in.is_none() && (self.is_resting || has_failed()) {
-            self.standing_in = self.stand_in.as_ref().map(|start| start());
+        let need = match &self.exchange {
+            _ if self.is_resting => Need::Sure,
+            Some(it) if it.stream.has_failed() => Need::Sure,
+            Some(it) if self.is_reclaimable && it.stream.has_ended() => Need::Possible,
+            _ => return,
+        };
+        if self.standing_in.as_ref().is_none_or(|it| it.0 != need) {
+            self.standing_in = self.stand_in.as_ref().map(|start| (need, start(need)));
         }
     }
 

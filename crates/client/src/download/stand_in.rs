@@ -1,13 +1,13 @@
-//! Keeps the version of a download that rests with no stream. Only an open one does that (P4.d).
+//! Keeps the version of a download or a follow that rests with no stream. Only an open one does that (P4.d).
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::object::{Get, request};
+use keelhaul_model::object::{Follow, Get, request};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::reclaim::StandIn;
+use super::reclaim::{Need, StandIn};
 use crate::error::Fault;
 use crate::operation::{Opening, Operation};
 use crate::retry::at_least;
@@ -22,13 +22,30 @@ struct Version {
     client: Client,
     bucket: Arc<str>,
     name: Arc<str>,
-    number: u64,
+    known_by: KnownBy,
 }
 
-/// Starts a get of the same version that gives no credit, and so holds a slot but no page.
-pub(super) fn stand_in(client: &Client, bucket: Arc<str>, name: Arc<str>, number: u64) -> StandIn {
-    let version = Version::new(client, bucket, name, number);
-    Box::new(move || AbortOnDropHandle::new(tokio::spawn(version.clone().keep())))
+#[derive(Clone)]
+pub(super) enum KnownBy {
+    Number(u64),
+    /// What a follow's head has named, which may be committed later.
+    Upload(Arc<[u8]>),
+}
+
+/// Starts a read of the same version that gives no credit, and so holds a slot but no page.
+pub(super) fn stand_in(
+    client: &Client,
+    bucket: Arc<str>,
+    name: Arc<str>,
+    known_by: KnownBy,
+) -> StandIn {
+    let version = Version::new(client, bucket, name, known_by);
+    Box::new(move |need| {
+        AbortOnDropHandle::new(match need {
+            Need::Possible => tokio::spawn(version.clone().keep_in_turn(Duration::ZERO)),
+            Need::Sure => tokio::spawn(version.clone().keep()),
+        })
+    })
 }
 
 /// Keeps a version readable until it is dropped. See [`Client::keep_version`].
@@ -41,20 +58,22 @@ impl Client {
     /// Keeps a version readable after it is replaced or deleted, as an open download does, for a reader
     /// that asks for it range by range. Call it inside the runtime.
     pub fn keep_version(&self, bucket: &str, name: &str, version: u64) -> KeptVersion {
-        let version = Version::new(self, bucket.into(), name.into(), version);
-        KeptVersion { _task: AbortOnDropHandle::new(tokio::spawn(version.keep_in_turn())) }
+        let version = Version::new(self, bucket.into(), name.into(), KnownBy::Number(version));
+        KeptVersion {
+            _task: AbortOnDropHandle::new(tokio::spawn(version.keep_in_turn(KEEP_AFTER))),
+        }
     }
 }
 
 impl Version {
-    fn new(client: &Client, bucket: Arc<str>, name: Arc<str>, number: u64) -> Self {
+    fn new(client: &Client, bucket: Arc<str>, name: Arc<str>, known_by: KnownBy) -> Self {
         let client = Client { observer: None, read_ahead: Some(0), ..client.clone() };
-        Self { client, bucket, name, number }
+        Self { client, bucket, name, known_by }
     }
 
     /// A program may have far more files open than it has slots.
-    async fn keep_in_turn(self) {
-        sleep(KEEP_AFTER).await;
+    async fn keep_in_turn(self, after: Duration) {
+        sleep(after).await;
         let turns = &self.client.pool().keeping;
         while let Ok(turn) = turns.acquire().await {
             if self.hold(true).await.is_err_and(|error| error.is_lasting()) {
@@ -74,13 +93,17 @@ impl Version {
     /// It gives its slot to any that waits, but not before the gateway has renewed the version.
     async fn hold(&self, is_one_turn: bool) -> Result<()> {
         let request = |_| {
-            request::Operation::Get(Get {
-                bucket: self.bucket.to_string(),
-                name: self.name.to_string(),
-                range: Some(Range::Suffix(1).to_wire()),
-                version: Some(self.number),
-                ..Get::default()
-            })
+            let (bucket, name) = (self.bucket.to_string(), self.name.to_string());
+            match &self.known_by {
+                KnownBy::Number(number) => {
+                    let (range, version) = (Some(Range::Suffix(1).to_wire()), Some(*number));
+                    request::Operation::Get(Get { bucket, name, range, version, ..Get::default() })
+                }
+                KnownBy::Upload(upload) => {
+                    let upload = upload.to_vec();
+                    request::Operation::Follow(Follow { bucket, name, upload, ..Follow::default() })
+                }
+            }
         };
         let open = async {
             Operation::read(&self.client).open(request, Opening::without_body(true, false)).await

@@ -38,6 +38,11 @@ impl ClientStream {
         self.with(|state| state.entry.end_sent)
     }
 
+    /// Whether it has ended, though its blocks may be unread.
+    pub fn has_ended(&self) -> bool {
+        self.with(|state| state.entry.ending.is_some())
+    }
+
     /// Whether it has ended in any way but with an answer.
     pub fn has_failed(&self) -> bool {
         self.with(|state| {

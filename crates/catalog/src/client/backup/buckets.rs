@@ -86,6 +86,13 @@ impl Buckets {
         }
     }
 
+    /// Tells each mirror's place that the cluster's `origin` has ended.
+    pub(super) fn withdraw_claims(&mut self, origin: u64) {
+        self.settings
+            .values_mut()
+            .for_each(|it| keelhaul_model::mirror::withdraw_claims(it, origin));
+    }
+
     pub(super) fn make_private(&mut self) {
         self.settings.values_mut().for_each(|settings| narrow(settings, None));
     }
@@ -116,7 +123,6 @@ impl Buckets {
         if self.remade.contains(name) {
             narrow(&mut settings, None);
         }
-        keelhaul_model::mirror::withdraw_claims(&mut settings);
         let BucketState { revision, versioning, .. } = self.states[&bucket.id];
         BucketSettings { revision, versioning, pending_versioning: None, ..settings }
     }

@@ -46,7 +46,7 @@ const START_MS: u64 = 100 * 365 * 86_400_000;
 
 pub(crate) async fn restore(
     maps: &Maps,
-    Backup { map, buckets, retentions, successors, used_dates, mut file, .. }: Backup<
+    Backup { map, mut buckets, retentions, successors, used_dates, mut file, .. }: Backup<
         impl Read + Seek,
     >,
     leap: u64,
@@ -55,6 +55,7 @@ pub(crate) async fn restore(
     if maps.exists().await? && maps.refresh().await?.origin == leap {
         return Ok(());
     }
+    buckets.withdraw_claims(map.origin);
     let map = map_after_restore(map, leap);
     let routes = maps.plan(&map)?;
     let mut past = Dates::up_to(latest_clock_ms(&routes).await?);
