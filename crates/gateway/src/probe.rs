@@ -68,6 +68,7 @@ impl Prober {
                 storage_nodes,
                 members,
                 naming_since,
+                start_obstacle: keelhaul_node::next_start::obstacle(),
             });
             let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();
             sleep(REST_FOR_EACH * (map.shards.len() + members + map.storage_nodes.len()) as u32)

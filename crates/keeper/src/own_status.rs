@@ -42,6 +42,7 @@ impl OwnStatus {
         } else {
             None
         };
+        let problem = problem.or_else(keelhaul_node::next_start::obstacle);
         let work = expected.map(|_| keeper.work.lock().clone()).unwrap_or_default();
         Self { leads: expected.is_some(), problem, reaches: *keeper.reaches.lock(), work }
     }

@@ -11,6 +11,7 @@ mod link_threads;
 pub mod machine;
 pub mod metrics;
 mod monitor;
+pub mod next_start;
 mod node;
 pub mod pki;
 pub mod process;

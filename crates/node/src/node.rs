@@ -43,6 +43,7 @@ impl Node {
     pub async fn start(config: &Config, role: Role) -> Result<Self, Error> {
         let pem = Pem::load(config)?;
         let (trust, identity) = credentials(&pem, config, role)?;
+        warn_of_open_key(config);
         let rotating = tls::Rotating::new(&trust, identity).map_err(Error::credentials)?;
         // A gateway's clients show tokens instead. Everyone else is called only by nodes.
         let mutual = role != Role::Gateway;
@@ -76,6 +77,12 @@ impl Node {
             _trimming,
         };
         Ok(Self(Arc::new(shared)))
+    }
+
+    /// Fails if a start would refuse the credentials that `config` names.
+    pub fn check_credentials(config: &Config, role: Role) -> Result<(), Error> {
+        let (trust, identity) = credentials(&Pem::load(config)?, config, role)?;
+        tls::Rotating::new(&trust, identity).map(drop).map_err(Error::credentials)
     }
 
     /// The node's name.
@@ -153,10 +160,13 @@ fn credentials(
         let (certificate, ca) = (config.certificate.display(), config.ca.display());
         Error::Credentials(format!("{certificate} is not good by {ca}: {error}"))
     })?;
+    Ok((trust, identity))
+}
+
+fn warn_of_open_key(config: &Config) {
     if config.key.metadata().is_ok_and(|key| key.permissions().mode() & 0o004 != 0) {
         tracing::warn!(file = %config.key.display(), "every user can read this node's key");
     }
-    Ok((trust, identity))
 }
 
 /// The monitor's port is the first thing that a node takes, so this is where it meets a predecessor
@@ -179,6 +189,7 @@ async fn follow_certificates(pem: Pem, config: Config, role: Role, tls: Arc<tls:
     let paths = config.clone();
     let apply = |pem: &Pem| {
         let (trust, identity) = credentials(pem, &config, role)?;
+        warn_of_open_key(&config);
         tls.replace(&trust, identity).map_err(Error::credentials)
     };
     reload::follow("certificates", pem, move || Pem::load(&paths), apply).await;

@@ -232,3 +232,16 @@ fn p1_h_a_new_leader_takes_up_the_audit_where_the_last_one_left_it() {
     }
     panic!("no pass has ended");
 }
+
+#[test]
+fn p1_h_a_node_that_could_not_start_again_is_named() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(1));
+    let files =
+        ["gateway-0/ca.pem", "storage-0/config.toml", "keeper-1/node.pem", "catalog-0-2/node.key"];
+    let paths = files.map(|it| cluster.dir().join("nodes").join(it));
+    paths.iter().for_each(|it| std::fs::rename(it, it.with_extension("old")).unwrap());
+    cluster
+        .wait_status("each file is named", |status| files.iter().all(|it| has_problem(status, it)));
+    paths.iter().for_each(|it| std::fs::rename(it.with_extension("old"), it).unwrap());
+    cluster.wait_healthy();
+}

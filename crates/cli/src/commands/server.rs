@@ -10,7 +10,8 @@ use keelhaul_model::address;
 use keelhaul_node::config::{self, Override};
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::token::Verifier;
-use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown, machine};
+use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown, machine, next_start};
+use serde::de::DeserializeOwned;
 
 use super::hosting::{self, Front};
 use crate::runtime;
@@ -18,7 +19,7 @@ use crate::runtime;
 /// One task orders a shard's commands, so a catalog member has no use for more worker threads.
 const CATALOG_THREADS: usize = 4;
 
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub(crate) struct Args {
     /// The node's config file
     #[arg(long, value_name = "FILE")]
@@ -41,6 +42,10 @@ pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
         Verifier::load(&config.token_keys)?;
         return check(config.node, &config.catalog, Role::Gateway);
     }
+    keep_checking(args, Role::Gateway, |it: keelhaul_gateway::Config| {
+        Verifier::load(&it.token_keys)?;
+        Ok(it.node)
+    });
     run(config.node.threads, async |shutdown| {
         let (node, catalog) = start(&config.node, &config.catalog, Role::Gateway).await?;
         let front = match front {
@@ -59,6 +64,9 @@ pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
         config.check()?;
         return check(config.node, &config.catalog, Role::Storage);
     }
+    keep_checking(args, Role::Storage, |it: keelhaul_storage::Config| {
+        Ok(it.check().map(|()| it.node)?)
+    });
     run(config.node.threads, async |shutdown| Ok(keelhaul_storage::run(config, shutdown).await?))
 }
 
@@ -68,6 +76,9 @@ pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
     if args.check {
         return check(config.node, &config.catalog, Role::Keeper);
     }
+    keep_checking(args, Role::Keeper, |it: keelhaul_keeper::Config| {
+        Ok(check_addresses(&it.roster).map(|()| it.node)?)
+    });
     run(config.node.threads, async |shutdown| {
         let (node, catalog) = start(&config.node, &config.catalog, Role::Keeper).await?;
         Ok(keelhaul_keeper::run(config, node, catalog, shutdown).await?)
@@ -86,10 +97,29 @@ pub(crate) fn catalog(args: &Args, create: bool) -> anyhow::Result<()> {
         let start = async { Ok(Node::start(&node, Role::Catalog).await.map(drop)?) };
         return runtime::block_on(Some(1), start);
     }
+    keep_checking(args, Role::Catalog, |it: keelhaul_shard::Config| {
+        let it = it.less_program()?;
+        Ok(it.check().map(|_| it.node)?)
+    });
     let threads = config.node.threads.unwrap_or_else(|| machine::cores().min(CATALOG_THREADS));
     run(Some(threads), async |shutdown| {
         Ok(keelhaul_shard::run(config, Some(args.config.clone()), shutdown).await?)
     })
+}
+
+/// Has the status show it if the config, or the keys that it names, stop being good for a start.
+fn keep_checking<T: DeserializeOwned + 'static>(
+    args: &Args,
+    role: Role,
+    check: fn(T) -> anyhow::Result<Config>,
+) {
+    let Args { config: path, set, .. } = args.clone();
+    // A pipe can be read only once.
+    if path.is_file() {
+        let check =
+            move || anyhow::Ok(Node::check_credentials(&check(config::load(&path, &set)?)?, role)?);
+        next_start::keep_checking(move || check().map_err(|error| format!("{error:#}")));
+    }
 }
 
 fn check_addresses(roster: &keelhaul_keeper::Roster) -> Result<(), address::AddressError> {

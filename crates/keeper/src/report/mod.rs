@@ -322,7 +322,9 @@ fn gateway_report(
         names += &format!(" and {more} more");
     }
     NodeReport {
-        problem: (!names.is_empty()).then(|| format!("it cannot reach {names}")),
+        problem: (!names.is_empty())
+            .then(|| format!("it cannot reach {names}"))
+            .or(unreached.start_obstacle),
         ..report
     }
 }
@@ -409,5 +411,6 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
         damaged_chunks: status.damaged_chunks,
         scrubbed_ms: Some(status.scrubbed_ms).filter(|it| *it > 0),
     };
-    NodeReport { problem: problem.map(str::to_owned), disk: Some(disk), ..report }
+    let problem = problem.map(str::to_owned).or_else(|| status.start_obstacle.clone());
+    NodeReport { problem, disk: Some(disk), ..report }
 }

@@ -200,6 +200,7 @@ impl<E: Engine> Run<E> {
             is_slow: status.is_slow,
             wall_ms: keelhaul_model::now_ms(),
             boot_id: keelhaul_node::machine::boot_id().into(),
+            start_obstacle: keelhaul_node::next_start::obstacle(),
         };
         Response { status, ..Response::default() }
     }

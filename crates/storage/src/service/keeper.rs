@@ -102,7 +102,13 @@ impl StorageService {
         }
         let (incarnation, load) = (self.incarnation, self.metrics.load());
         let boot_id = keelhaul_node::machine::boot_id().into();
-        let status = NodeStatus { incarnation, load, boot_id, ..self.store.upkeep().status() };
+        let status = NodeStatus {
+            incarnation,
+            load,
+            boot_id,
+            start_obstacle: keelhaul_node::next_start::obstacle(),
+            ..self.store.upkeep().status()
+        };
         let (number, kept) = &mut *self.kept_digests.lock();
         let are_digests_changes = request.known_digests == *number && *number != 0;
         let sent = if are_digests_changes {

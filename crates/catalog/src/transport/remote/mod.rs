@@ -220,9 +220,10 @@ impl Shard {
             let is_unheard = |number: u64| number < 32 && status.unheard >> number & 1 == 1;
             match well.iter().find(|(_, number)| is_unheard(*number)) {
                 Some((other, _)) => Some(format!("it cannot reach {}", self.endpoints[*other])),
-                None => {
-                    status.is_slow.then(|| "its disk is too slow for `election_timeout`".into())
-                }
+                None => status
+                    .is_slow
+                    .then(|| "its disk is too slow for `election_timeout`".into())
+                    .or(status.start_obstacle),
             }
         };
         loop {

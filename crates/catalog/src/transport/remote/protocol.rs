@@ -351,6 +351,9 @@ pub struct Status {
     /// Its kernel's.
     #[prost(string, tag = "30")]
     pub boot_id: String,
+    /// For people: why its next start would fail.
+    #[prost(string, optional, tag = "31")]
+    pub start_obstacle: Option<String>,
 }
 
 impl Status {

@@ -1,0 +1,16 @@
+# The status was healthy though a node could not start again
+
+**Found by** a review of what health rests on.
+
+**How it showed.** With a running node's config, certificate or key missing or broken, the cluster was healthy. That is leave to restart it.
+
+**Cause.** A node went on with what it had loaded, and at most logged a warning.
+
+**Fix.** Every 5 s each server loads its config and its credentials as a start would, and a failure that lasts a second is a problem in the
+status. S3 fronts and mirrors are not in the status, and `keelhaul serve` is not checked.
+
+**Cost.** A thread that sleeps, in each server.
+
+**Test.** `p1_h_a_node_that_could_not_start_again_is_named`.
+
+**Topic:** In the keeper and storage.
