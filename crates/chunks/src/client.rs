@@ -6,6 +6,7 @@ use std::time::Duration;
 use keelhaul_coding::stripe_blocks;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::limits::ECHO_BYTES;
 use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, Priority, RetryBudget};
 use keelhaul_mux::{Budget, ClientStream, Dialer, Open};
 use keelhaul_queue::RequestContext;
@@ -45,9 +46,6 @@ const BULK_HEDGE_FACTOR: u32 = 6;
 /// writes that are in flight to a group when it fails.
 const WRITES_PER_REWRITE: u32 = 10;
 const REWRITE_BURST: u32 = 256;
-
-/// Nearly the most that a request can have. A block could be longer, but a full gateway has no page.
-const ECHO_BYTES: usize = 7 << 10;
 
 /// When to give up on a replica, a chunk or a link.
 #[derive(Clone, Debug)]

@@ -89,6 +89,7 @@ pub async fn run(
         map_edits: Default::default(),
         moved: Default::default(),
         stalls: Default::default(),
+        unreached_node: Default::default(),
         reaches: Default::default(),
         proof_failed_at: Default::default(),
         map_read_at: tokio::time::Instant::now().into(),
@@ -104,6 +105,7 @@ pub async fn run(
             () = witnesses::enlist_root(&keeper) => {}
             () = own_status::keep_reading_map(&keeper) => {}
             () = rivals::count_reach(&keeper) => {}
+            () = rivals::keep_trying_links(&keeper) => {}
         }
         keeper.node.set_ready(false);
     });

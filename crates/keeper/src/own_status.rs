@@ -37,6 +37,8 @@ impl OwnStatus {
             Some("its audit is stuck, so a loss would go unnoticed; its log says why".to_owned())
         } else if keeper.map_read_at.lock().elapsed() > REQUEST_TIMEOUT {
             Some("it cannot read the cluster map, and so cannot lead".to_owned())
+        } else if let Some(name) = &*keeper.unreached_node.lock() {
+            Some(format!("it cannot reach {name}"))
         } else if roster.revision >= map.roster_revision {
             roster.check(&map).err().map(|error| format!("its config has a {error}"))
         } else {

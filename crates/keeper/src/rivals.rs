@@ -3,6 +3,8 @@
 //! To lead takes only the root shard, so a keeper that is cut off from the storage nodes could
 //! otherwise keep the lead, and repair nothing.
 
+use std::collections::HashMap;
+
 use futures::future::join_all;
 use keelhaul_model::chunk::Status;
 use tokio::time::{sleep, timeout};
@@ -10,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::Keeper;
 use crate::own_status::OwnStatus;
 use crate::survey::Survey;
-use crate::timers::ROUND;
+use crate::timers::{REQUEST_TIMEOUT, ROUND};
 
 /// A leader gives way after so many looks in a row. Fewer would mistake a node that has just come
 /// back, and that one keeper has seen before the other, for a link that is cut.
@@ -31,6 +33,21 @@ pub(crate) async fn count_reach(keeper: &Keeper) {
         }
         *keeper.reaches.lock() = reaches;
         sleep(ROUND).await;
+    }
+}
+
+/// Keeps showing that this keeper reaches the storage nodes that are up, as it must if it is to take the lead.
+/// Never returns.
+pub(crate) async fn keep_trying_links(keeper: &Keeper) {
+    let mut misses = HashMap::new();
+    loop {
+        sleep(if misses.is_empty() { REQUEST_TIMEOUT } else { 2 * ROUND }).await;
+        let survey = Survey::take(&keeper.storage, keeper.map(), &Status::default()).await;
+        let missed =
+            survey.map.storage_nodes.iter().filter(|it| !it.down && survey.status(it.id).is_none());
+        misses = missed.clone().map(|it| (it.id, misses.get(&it.id).unwrap_or(&0) + 1)).collect();
+        let mut lasting = missed.filter(|it| misses[&it.id] >= LOOKS);
+        *keeper.unreached_node.lock() = lasting.next().map(|it| it.name.clone());
     }
 }
 

@@ -31,6 +31,8 @@ pub(crate) struct Keeper {
     pub(crate) stalls: stalls::Stalls,
     /// See [`OwnStatus::reaches`](own_status::OwnStatus::reaches).
     pub(crate) reaches: parking_lot::Mutex<Option<usize>>,
+    /// A storage node that is up, and that this keeper has kept failing to reach.
+    pub(crate) unreached_node: parking_lot::Mutex<Option<String>>,
     /// When the catalog last could not say whether a chunk is an orphan. Last copies do not wait for that again.
     pub(crate) proof_failed_at: parking_lot::Mutex<Option<tokio::time::Instant>>,
     pub(crate) map_read_at: parking_lot::Mutex<tokio::time::Instant>,

@@ -70,3 +70,6 @@ pub const MAX_BUCKET_NAMES: u64 = 100_000;
 pub const FIRST_QUESTION: u64 = u64::MAX;
 /// The same, for a call that could not go on by the first answer, which may be from a cache (O-74).
 pub const SECOND_QUESTION: u64 = FIRST_QUESTION - 1;
+
+/// What an echo carries: nearly the most that a request can. A block could be longer, but a full gateway has no page.
+pub const ECHO_BYTES: usize = 7 << 10;

@@ -149,6 +149,27 @@ fn p1_h_storage_nodes_that_cannot_reach_each_other_are_named() {
 }
 
 #[test]
+fn p1_h_storage_nodes_whose_path_loses_large_packets_are_named() {
+    with_storage(3, |lab| {
+        lab.network().cut_large_packets(&[SICK], &["storage-1"]);
+        let problem = format!("storage-1: it cannot reach {SICK}");
+        lab.wait_status("it is named", |it| has_problem(it, &problem));
+    });
+}
+
+#[test]
+fn p1_h_a_standby_keeper_that_cannot_reach_a_storage_node_is_named() {
+    with_storage(3, |lab| {
+        // If it leads, it gives way.
+        lab.network().partition(&["keeper-1"], &[SICK]);
+        let problem = format!("keeper-1: it cannot reach {SICK}");
+        lab.wait_status("it is named", |it| has_problem(it, &problem));
+        lab.network().heal();
+        lab.wait_healthy();
+    });
+}
+
+#[test]
 fn p1_h_a_standby_keeper_that_cannot_reach_the_catalog_is_named() {
     with_storage(3, |lab| {
         let members = lab.names("catalog");

@@ -3,12 +3,17 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_model::NodeId;
-use keelhaul_model::chunk::BrokenLinks;
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{BrokenLinks, Request};
+use keelhaul_model::limits::ECHO_BYTES;
+use keelhaul_model::{Error, NodeId};
+use keelhaul_mux::Open;
+use prost::Message;
 use tokio::time::{Instant, timeout};
 
-use super::StorageService;
+use super::{StorageService, from_peer};
 
 /// A link that has worked is not tried again for this long, however many reports are asked for.
 const TRUSTED_FOR: Duration = Duration::from_secs(5);
@@ -31,7 +36,7 @@ impl StorageService {
         due.sort_by_cached_key(|id| (reached.get(id), rand::random::<u32>()));
         let check = async |id: NodeId| {
             for _ in 0..TRIES {
-                if let Ok(Ok(_)) = timeout(DIAL_WITHIN, self.dial(id)).await {
+                if let Ok(Ok(())) = timeout(DIAL_WITHIN, self.echo(id)).await {
                     self.reached.lock().insert(id, Instant::now());
                     return None;
                 }
@@ -40,5 +45,16 @@ impl StorageService {
         };
         let unreached = join_all(due.into_iter().take(MOST_TRIED).map(check)).await;
         BrokenLinks { unreached: unreached.into_iter().flatten().collect() }
+    }
+
+    /// Fills the largest packets in both directions, since a path can lose those and still carry a handshake.
+    async fn echo(&self, id: NodeId) -> Result<(), Error> {
+        let (link, operation) = (self.dial(id).await?, Some(Operation::Echo(vec![0; ECHO_BYTES])));
+        let request = Bytes::from(Request { operation, ..Request::default() }.encode_to_vec());
+        let echo = async || {
+            let open = Open { end: Some(Bytes::new()), ..Open::new(request.clone()) };
+            link.open(open).await?.answer().await
+        };
+        futures::try_join!(echo(), echo(), echo()).map(drop).map_err(from_peer)
     }
 }
