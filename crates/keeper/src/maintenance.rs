@@ -31,18 +31,23 @@ impl Announcements {
         (left_ms == 0 || seen_for >= LEAST_STEP && error_ms >= it.for_ms / STEPS).then_some(left_ms)
     }
 
-    /// Also forgets the nodes that have left, since a new one may get the same name.
     pub(crate) fn count_down(&self, map: &mut ClusterMap) {
         for mut it in std::mem::take(&mut map.policy.maintenance) {
             if let Some(left_ms) = self.news(&it) {
                 (it.for_ms, it.until_ms) = (left_ms, now_ms() + left_ms);
             }
-            it.nodes.retain(|name| map.storage_nodes.iter().any(|node| node.name == *name));
-            map.policy
-                .maintenance
-                .extend(Some(it).filter(|it| it.for_ms > 0 && !it.nodes.is_empty()));
+            map.policy.maintenance.extend(Some(it).filter(|it| it.for_ms > 0));
         }
     }
+}
+
+/// For every change of the map, since the very next may give a new node the same name.
+pub(crate) fn forget_removed_nodes(map: &mut ClusterMap) {
+    let nodes = &map.topology.storage_nodes;
+    map.policy.maintenance.retain_mut(|it| {
+        it.nodes.retain(|name| nodes.iter().any(|node| node.name == *name));
+        !it.nodes.is_empty()
+    });
 }
 
 #[cfg(test)]
@@ -88,7 +93,7 @@ mod tests {
     fn a_node_s_maintenance_leaves_with_it() {
         let mut map = announced(u64::MAX);
         map.storage_nodes.pop();
-        Announcements::default().count_down(&mut map);
+        forget_removed_nodes(&mut map);
         assert_eq!(map.policy.maintenance, []);
     }
 }

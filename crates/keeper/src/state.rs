@@ -12,7 +12,7 @@ use tokio::sync::{Mutex, watch};
 use crate::metrics::Metrics;
 use crate::status::Work;
 use crate::storage_admin::StorageAdmin;
-use crate::{Config, Error, invariants, own_status, quorums, reclaim, stalls};
+use crate::{Config, Error, invariants, maintenance, own_status, quorums, reclaim, stalls};
 
 /// What the jobs and the report work with.
 pub(crate) struct Keeper {
@@ -62,6 +62,7 @@ impl Keeper {
             let current = self.map();
             let mut next = ClusterMap::clone(&current);
             edit(&mut next)?;
+            maintenance::forget_removed_nodes(&mut next);
             quorums::follow(&current, &mut next);
             if next == *current {
                 return Ok(());

@@ -133,6 +133,17 @@ fn p1_c_announced_maintenance_delays_repair_only_until_it_ends() {
     assert_eq!(cluster.run(&["admin", "policy"]), "");
 }
 
+#[test]
+fn p1_c_a_removed_node_leaves_no_maintenance_to_the_next_of_its_name() {
+    let cluster = Harness::start(Cluster::builder().set("keeper.dead_after=4s"));
+    cluster.fill("kept", 60);
+    cluster.wait_healthy();
+    cluster.run(&["admin", "maintenance", "storage-3", "--for=1h"]);
+    cluster.kill("storage-3");
+    cluster.run(&["cluster", "remove", cluster.dir().to_str().unwrap(), "storage-3"]);
+    assert_eq!(cluster.run(&["admin", "policy"]), "");
+}
+
 /// Saves an object of a declared size, whose source pauses halfway.
 fn put_in_halves(cluster: &Harness, name: &str, size: usize) {
     let ((mut writer, reader), body) = (tokio::io::duplex(size), random_bytes(0, size));
