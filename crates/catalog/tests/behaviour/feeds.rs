@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use keelhaul_catalog::{Error, FeedReader, Step, Waiter};
+use keelhaul_catalog::transport::ShardSet;
+use keelhaul_catalog::{Backup, Error, FeedReader, Progress, Step, Waiter};
+use keelhaul_lab::eventually_some;
 use keelhaul_model::cluster::{ClusterMap, Topology};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::watch::From;
@@ -13,7 +15,7 @@ use keelhaul_model::object::{Change, ChangeKind, ChangePage};
 use prost::Message;
 use tokio::time::timeout;
 
-use crate::harness::{BUCKET, Gateway, Shards, TIMEOUT, World, key, new_key};
+use crate::harness::{BUCKET, Gateway, Shards, TIMEOUT, World, attempt, key, new_key, now_ms};
 use crate::moves::{advance_to, begin, edit_map, finish, names};
 
 /// Each name's changes, in order.
@@ -353,4 +355,40 @@ async fn o_104_a_page_that_is_cut_short_keeps_to_its_size_and_leaves_nothing_out
     }
     seen.sort();
     assert_eq!(seen, names);
+}
+
+/// Before each of the restore's commands, all its earlier ones arrive again, the oldest last.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn late_repeats_of_a_restores_commands_cut_no_feed_short() {
+    let (world, mut file) = (with_feed(Shards::start(1, 1)).await, Vec::new());
+    let writer = world.gateway();
+    for name in 0..400 {
+        writer.put(&name.to_string(), new_key(), "bytes").await.unwrap();
+    }
+    writer.back_up(&mut file).await.unwrap();
+    let generation = now_ms() * 1000;
+    world.shards.renew(generation);
+    let mut backup = Backup::inspect(std::io::Cursor::new(file)).unwrap();
+    backup.map.shards = world.shards.map();
+
+    let (restorer, progress) = (world.gateway_with_timeout(10 * TIMEOUT), Progress::default());
+    let (shard, mut pause) = (world.shards.connect().root(), restorer.tap.pause_after(0));
+    let repeats = async {
+        let mut sent = Vec::new();
+        loop {
+            pause.reached().await;
+            // Its own too, as if its first answer had been lost.
+            sent.push(restorer.tap.last_command());
+            for command in sent.iter().rev() {
+                let arrive = async || shard.execute(command.clone(), attempt()).await.ok();
+                eventually_some("the shard answers", arrive).await;
+            }
+            std::mem::replace(&mut pause, restorer.tap.pause_after(0)).wake();
+        }
+    };
+    tokio::select! {
+        restored = restorer.restore(backup, generation, &progress) => restored.unwrap(),
+        () = repeats => {}
+    }
+    assert_eq!(drain(&world.gateway(), &mut START.clone()).await.unwrap().len(), 400);
 }

@@ -63,8 +63,9 @@ pub(crate) async fn restore(
     map::witnesses::enlist(maps, &map).await?;
     reserve(maps, &routes, leap).await?;
 
-    // Rows compare this guard, so one that arrives after the restore has ended does nothing.
-    let loading = Guard { floor: Version(leap), ..Guard::default() };
+    // Each batch compares this guard and counts in it, so one that arrives late does nothing, even if it is
+    // of an earlier run.
+    let loading = Guard { floor: Version(leap), feed_origin: rand::random(), ..Guard::default() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &loading))).await?;
     file.rewind()?;
     let (queues, batches): (Vec<_>, Vec<_>) =
@@ -144,7 +145,7 @@ struct Batch {
     objects: u64,
 }
 
-/// Writes a range's batches in order, while its guard is still the `loading` one.
+/// Writes a range's batches in order. Later ones write some rows again, such as the end of a feed.
 async fn load(
     maps: &Maps,
     range: &Range,
@@ -152,9 +153,14 @@ async fn load(
     mut batches: mpsc::Receiver<Batch>,
     progress: &Progress,
 ) -> Result<(), BackupError> {
-    while let Some(Batch { writes, objects, .. }) = batches.next().await {
-        let checks = vec![Entry::new(range.guard_key.clone(), Some(loading))];
-        if !range.shard.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await? {
+    let (key, mut guard) = (&range.guard_key, loading.clone());
+    while let Some(Batch { mut writes, objects, .. }) = batches.next().await {
+        let checks = vec![Entry::new(key.clone(), Some(&guard))];
+        guard.feed_origin = guard.feed_origin.wrapping_add(1);
+        writes.push(Entry::new(key.clone(), Some(&guard)));
+        if !range.shard.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await?
+            && range.shard.get(key.clone(), &mut maps.retry()).await?.as_ref() != Some(&guard)
+        {
             return Err(BackupError::NotEmpty);
         }
         progress.add(objects);
