@@ -484,7 +484,11 @@ fn a_restart_stops_at_a_front_that_does_not_come_back() {
     let front = serde_json::from_str::<serde_json::Value>(&status).unwrap()["fronts"][0].take();
     let front: keelhaul_lab::NodeStatus = serde_json::from_value(front).unwrap();
     wait_until("the front is ready", || front.is_ready());
-    let with = format!("--with=[ $ROLE != s3 ] || kill -STOP {}", front.pid.unwrap());
+    // Its other threads run on until the one that got the signal has had a turn on a core.
+    let with = format!(
+        "--with=[ $ROLE != s3 ] || while grep -L stopped /proc/{0}/task/*/status | grep -q .; do kill -STOP {0}; done",
+        front.pid.unwrap()
+    );
     let mut restart = cluster.command();
     restart
         .args(["admin", "restart", "--from=s3-0", &with])
