@@ -381,6 +381,7 @@
 - [The cluster was healthy while a member was too slow to vote](bugs/healthy-while-a-member-is-too-slow-to-vote.md).
 - [The cluster was healthy while two members could not reach each other](bugs/healthy-while-two-members-cannot-meet.md).
 - [The keeper deleted saved bytes on the word of an old shard](bugs/keeper-collects-by-an-old-shard.md).
+- [A late repeat of a restore's batch undid part of a later one](bugs/late-batch-of-a-restore-undoes-a-later-one.md).
 - [A delayed change of settings locked a later bucket of the name](bugs/late-change-locks-a-later-bucket.md).
 - [Putting the latest folders back stopped a shard that had lost nothing](bugs/latest-folders-stop-a-shard-that-lost-nothing.md).
 - [A leader that was cut off from storage kept handing over to a hung member](bugs/leader-hands-over-to-a-hung-member.md).
@@ -590,6 +591,7 @@
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [An S3 request of two commits was refused after the first](bugs/refused-after-the-first-commit.md). A key without `manage` saved an unlocked object, and got a `500`.
 - [Operators' commands changed things before they were refused](bugs/refused-commands-change-things.md).
+- [The removal of two dead machines did not end after a power cut](bugs/removal-after-a-power-cut-does-not-end.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [A repeated `cp` to another cluster failed once its source had changed](bugs/repeated-cp-to-another-cluster-fails.md).
 - [A repeated `finish` failed for certain, though it was saved](bugs/repeated-finish-is-called-a-failure.md).
@@ -664,7 +666,9 @@
 - [`--give-up` accepted any loss](bugs/give-up-accepts-any-loss.md).
 - [Groups could move to a node before the gateways were asked about it](bugs/groups-move-before-gateways-are-asked.md).
 - [The status was healthy beside a disk that did not work](bugs/healthy-beside-a-disk-that-does-not-work.md).
+- [The status was healthy though a node could not start again](bugs/healthy-though-a-node-could-not-start-again.md).
 - [The status was healthy though members could not reach their witnesses](bugs/healthy-though-members-cannot-reach-storage.md).
+- [The status was healthy though repair would have lacked a link](bugs/healthy-though-repair-would-lack-a-link.md).
 - [The status was healthy though storage nodes could not reach each other](bugs/healthy-though-storage-nodes-cannot-reach-each-other.md).
 - [The cluster was healthy while no gateway could read anything](bugs/healthy-while-gateways-cannot-read.md).
 - [The cluster was healthy while a path to a storage node lost large packets](bugs/healthy-while-large-packets-are-lost.md).
@@ -683,6 +687,7 @@
 - [Drains and repairs waited for what could never come](bugs/moves-wait-for-what-cannot-come.md).
 - [A new cluster was unhealthy for its first second](bugs/new-cluster-is-unhealthy-for-a-second.md).
 - [A new leader gave groups to a disk that kept failing](bugs/new-leader-forgets-a-broken-disk.md).
+- [A new node inherited a removed node's maintenance](bugs/new-node-inherits-maintenance.md).
 - [A storage node did not start on a read-only disk](bugs/no-start-on-a-read-only-disk.md).
 - [Silent nodes were let go while a gateway could still commit what they held](bugs/nodes-go-before-a-late-commit.md).
 - [A storage node's table of open chunks was outside its budget](bugs/open-chunks-outgrow-the-budget.md).

@@ -8,6 +8,7 @@ either way every object must read back, and must do so again after one more powe
 import copy
 import os
 import random
+import re
 import shutil
 import signal
 import time
@@ -344,6 +345,7 @@ class OneMachine(Site):
         is_coded = prepare is remove_a_coded_node
         shape = ("--gateways=1", f"--storage={8 if is_coded else 6}", "--catalog-shards=2")
         self.farm = Cluster(*shape, settings=SETTINGS)
+        self.has_lost_notes = prepare is several_dead_machines
         self.config, self.delay = self.farm.config, delay
         self.save_objects()
         if is_coded:
@@ -354,6 +356,17 @@ class OneMachine(Site):
     def cut_power(self):
         self.farm.command("down", "--force")
         self.farm.command("up", "--detach")
+        if self.has_lost_notes:
+            until(self.open_shards, PATIENCE_S)
+
+    def open_shards(self):
+        """Does what the status says for each shard that waits. Says whether all serve."""
+        report = self.farm.report()
+        for problem in report["problems"]:
+            if asked := re.match(r"shard (\d+) waits .* --without (storage-4,storage-5)`", problem):
+                config = self.farm.home(f"catalog-{asked[1]}-0") / "config.toml"
+                run("catalog", "open", "--config", config, "--without", asked[2])
+        return [it["serves"] for it in report.get("shards", [])] == [True, True]
 
     def begin(self):
         self.farm.command(*self.command, within=self.delay)

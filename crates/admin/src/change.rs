@@ -163,7 +163,14 @@ pub async fn await_settled(client: &Client, applied: &Applied) -> anyhow::Result
             return Vec::new();
         }
         let idle = report.shards.iter().filter(|shard| !shard.serves);
-        let idle = idle.map(|it| format!("shard {} does not serve its keys", it.shard));
+        let idle = idle.map(|it| {
+            let start = format!("shard {} ", it.shard);
+            let advice = report
+                .problems
+                .iter()
+                .find(|it| it.starts_with(&start) && it.contains("`keelhaul "));
+            advice.cloned().unwrap_or_else(|| format!("{start}does not serve its keys"))
+        });
         let audit = report.audit_is_due.then(|| "the disks are being audited".to_owned());
         let is_sound = |address: &String| {
             report.nodes.iter().any(|it| it.address == *address && it.up && it.problem.is_none())

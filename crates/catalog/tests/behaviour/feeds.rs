@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use keelhaul_catalog::transport::ShardSet;
 use keelhaul_catalog::{Backup, Error, FeedReader, Progress, Step, Waiter};
-use keelhaul_lab::eventually_some;
+use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::cluster::{ClusterMap, Topology};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::watch::From;
