@@ -275,11 +275,13 @@
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
 - [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
 - [Behind HAProxy, ffmpeg lost its last puts](bugs/ffmpeg-behind-haproxy-loses-its-last-puts.md).
+- [ffmpeg exits with 0 though its puts are refused (open in part)](bugs/ffmpeg-exits-with-0-though-refused.md).
 - [Over HTTPS, ffmpeg lost segments and exited with 0](bugs/ffmpeg-over-https-loses-segments.md).
 - [A follow was told that its upload was not saved, and it was](bugs/follow-is-aborted-though-its-upload-is-saved.md).
 - [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
 - [A forked worker's S3 write was answered from another's receipt](bugs/forked-workers-share-invocation-ids.md).
+- [The front asked for memory after a write, and one key could hold every connection](bugs/front-asks-for-more-after-admission.md).
 - [A front's gauge showed more connections than its limit](bugs/front-counts-a-connection-too-many.md).
 - [A front stalled at a gateway with a lower `max_streams`](bugs/front-counts-on-128-streams.md).
 - [The front closed connections that had work, and kept those whose viewers had left](bugs/front-ends-the-wrong-connections.md).
@@ -324,6 +326,7 @@
 - [A resting live upload failed in an outage of storage](bugs/resting-live-upload-dies-in-a-storage-outage.md).
 - [An SDK's retry of a change of settings undid a newer change](bugs/retried-change-of-settings-is-applied-again.md).
 - [After a large put was damaged, its retry with the same key was refused](bugs/retry-after-bad-digest-refused.md).
+- [A retry by AWS's SDK for C++ was applied again](bugs/retry-of-the-sdk-for-cpp-is-applied-again.md).
 - [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
 - [A revoked URL went on feeding followers, and following](bugs/revoked-url-stays-live.md).
@@ -332,6 +335,7 @@
 - [An S3 write ignored a parameter, and a list was returned as a part's bytes](bugs/s3-parameter-is-passed-over.md).
 - [A repeated S3 write got another answer than the first](bugs/s3-repeat-gets-another-answer.md).
 - [The front saved a version, and then its retention](bugs/s3-retention-is-a-second-commit.md).
+- [s3fs-fuse could not shorten a large file](bugs/s3fs-cannot-shorten-a-file.md).
 - [An SDK's retry got 500 in place of its first answer, and a bucket could lack its lock](bugs/sdk-retry-gets-500-for-its-first-answer.md).
 - [An SDK's own retry undid a newer write](bugs/sdk-retry-is-applied-twice.md).
 - [One gateway's slow clock made new writes fail](bugs/slow-gateway-clock-refuses-writes.md).

@@ -12,8 +12,7 @@ by size. Parts of the object itself are based on the version on which their uplo
 a version, they may neither end short of it, nor come from two versions of one name.
 
 **Cost.** To cut an object short by copying parts now takes `x-amz-copy-source-if-match`. A source that changes in each
-of eight rounds gives 503. s3fs-fuse cannot send that header, so it cannot shorten a large file. Its requests are just those of a
-copy whose ranges were chosen for an older, shorter object, so to let them through would bring the loss back.
+of eight rounds gives 503. s3fs-fuse cannot send that header, which [was mended later](s3fs-cannot-shorten-a-file.md).
 
 **Tests.** `Copies` in `testing/interop/test_one_commit.py`.
 

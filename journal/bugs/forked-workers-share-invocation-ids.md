@@ -12,7 +12,7 @@
 only over another first attempt's receipt still drops a worker's write whose first attempt met a closed connection: its second has the
 very bytes of the other worker's retry.
 
-**Cost.** That SDK's retries can be applied twice, as at `195dfb0a`.
+**Cost.** That SDK's retries could be applied twice, as at `195dfb0a`, until [a later fix](retry-of-the-sdk-for-cpp-is-applied-again.md).
 
 **Test.** `test_p1_forked_users_of_the_sdk_for_cpp_do_not_get_each_others_results` in `testing/interop/test_sdk_retries.py`.
 

@@ -10,7 +10,8 @@ in its query. SDK 1 knows `Content-Length` only in capitals.
 **Fix.** The front restores the headers that were signed, and takes either reading of a space. It decodes words in UTF-8 and Latin-1,
 and keeps other text as it came, `=?=` too. Answers to SDK 1 have S3's capitals. Others keep lower case, which scripts may rely on.
 
-**What is left.** Java's SDKs cannot send text outside Latin-1, and get 403.
+**What is left.** Java's SDKs sign text outside Latin-1 and send `?` for it, so no server can have it. Their 403 names the header and
+the cure, which is an encoded word. The front first reads a short body, since SDK 2.59 showed no message that came sooner.
 Content headers in Latin-1 are refused, since they would come back as other bytes. In a presigned URL, a wide space
 must be signed as a plain one.
 

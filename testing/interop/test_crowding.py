@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import socket
+import time
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,6 +16,7 @@ from .harness import (
     RawCase,
     answer_on,
     form_body,
+    header_lines,
     key_entry,
     noise,
 )
@@ -32,6 +34,38 @@ class Crowding(RawCase):
         # Less than the time after which idle connections are closed.
         good = self.front.client(("good", "secret"), read_timeout=45)
         self.assertEqual(good.list_objects_v2(Bucket=self.bucket)["KeyCount"], 0)
+
+    def test_p5_no_url_or_key_holds_every_connection(self):
+        keys = self.folder / "keys.toml"
+        keys.write_text("".join(key_entry(name, "--grant=all:*") for name in ["rude", "other"]))
+        self.use_front("--keys", keys, "--max-clients=64")
+        url = self.s3.generate_presigned_url("get_object", self.at("absent"))
+        for start in lambda: self.start(url, "GET"), lambda: self.start_signed("GET", "/absent"):
+            statuses = []
+            while b"HTTP/1.1 503" not in statuses:
+                connection = start()
+                # Less than the time after which idle connections are closed.
+                connection.settimeout(45)
+                statuses.append(connection.recv(12))
+            self.assertEqual(statuses[0], b"HTTP/1.1 404")
+        self.s3 = self.front.client(("other", "secret"), read_timeout=45)
+        self.assertEqual(self.names(), [])
+
+    def test_p5_a_multi_delete_that_has_taken_effect_is_not_refused_for_want_of_memory(self):
+        self.use_front("--memory=32MiB")
+        names = "".join(f"<Object><Key>{number:01000}</Key></Object>" for number in range(100))
+        body = f"<Delete>{names}</Delete>".encode()
+
+        def admit(length):
+            headers = {"Content-Length": str(length), "Expect": "100-continue"}
+            connection = self.start_signed("POST", "?delete", headers)
+            self.assertEqual(connection.recv(100), b"HTTP/1.1 100 Continue\r\n\r\n")
+            return connection
+
+        # These have all that their key may.
+        first, *_ = [admit(4 * MIB) for _ in range(8)]
+        first.sendall(body.ljust(4 * MIB))
+        self.assertEqual(answer_on(first).read().count(b"<Deleted>"), 100)
 
     def test_a_signed_form_makes_no_room_for_strangers(self):
         self.use_front("--max-clients=4")
@@ -63,6 +97,24 @@ class Crowding(RawCase):
         self.assertEqual(statuses, {b"HTTP/1.1 200", b"HTTP/1.1 503"})
         form = self.s3.generate_presigned_post(self.bucket, "a")
         self.assertEqual(self.post(form, bytes(31 * MIB))[0], 204)
+
+    def test_p5_lists_that_nobody_reads_give_their_memory_up_to_others(self):
+        with ThreadPoolExecutor(8) as pool:
+            list(pool.map(lambda number: self.put(f"{number:+>1000}"), range(60)))
+        self.use_front("--memory=16MiB")
+        url, target = urllib.parse.urlsplit(self.front.endpoint), "?encoding-type=url"
+        headers = header_lines(dict(self.sign("GET", target).headers) | {"Host": url.netloc})
+        status = None
+        while status != b"HTTP/1.1 503":
+            stalled = self.enterContext(socket.socket())
+            stalled.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+            stalled.connect((url.hostname, url.port))
+            stalled.sendall(f"GET /{self.bucket}{target} HTTP/1.1\r\n{headers}\r\n".encode())
+            self.assertIn(status := stalled.recv(12), [b"HTTP/1.1 200", b"HTTP/1.1 503"])
+        deadline = time.monotonic() + TIMEOUT_S
+        while self.signed("GET", target)[0] != 200:
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(1)
 
     def test_keys_that_nobody_uses_take_no_memory(self):
         with ThreadPoolExecutor(4) as pool:

@@ -49,6 +49,22 @@ class Copies(RawCase):
         self.complete()
         self.assert_holds("a", b"long")
 
+    def test_s3fs_cuts_a_file_short_unless_it_only_means_to_change_its_metadata(self):
+        def begin(headers):
+            agent = {"User-Agent": "s3fs/1.90 (commit hash unknown; GnuTLS(gcrypt))"}
+            xml = self.signed("POST", "/a?uploads", b"", agent | headers)[1].decode()
+            self.upload = self.at("a") | {"UploadId": re.findall("<UploadId>(.*?)<", xml)[0]}
+            self.parts = []
+
+        self.put("a", b"longer")
+        begin({"x-amz-metadata-directive": "REPLACE"})
+        self.copy(0, 4)
+        self.assert_conflict()
+        begin({})
+        self.copy(0, 4)
+        self.complete()
+        self.assert_holds("a", b"long")
+
     def test_parts_do_not_mix_two_versions_of_their_source(self):
         self.begin("b")
         for number in range(2):

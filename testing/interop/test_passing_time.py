@@ -42,7 +42,15 @@ class PassingTime(RawCase):
         # Behind a proxy, a copy is answered early.
         s3.meta.events.register("before-send", lambda request, **_: request.headers.update(Via="a"))
         direct = self.front.client(read_timeout=14)
+        retrying, proxied = (
+            self.front.client(read_timeout=14, retries={}),
+            kept | {"Key": "proxied"},
+        )
+        retrying.meta.events.register(
+            "before-send", lambda request, **_: request.headers.update(Via="a")
+        )
         with ThreadPoolExecutor(8) as pool, paused("gateway"):
+            retried = pool.submit(retrying.copy_object, **proxied, **source)
             version = pool.submit(direct.copy_object, **kept, **source)
             copied = pool.submit(s3.copy_object, **self.at("b"), **source)
             others = [
@@ -65,6 +73,9 @@ class PassingTime(RawCase):
         # Without this word, `object_store` takes the copy for saved, and its rename loses the source.
         self.assertRaisesRegex(ClientError, "InternalError", refused.result)
         self.assertEqual(version.result().get("VersionId"), s3.head_object(**kept)["VersionId"])
+        given = retried.result().get("VersionId")
+        versions = s3.list_object_versions(Bucket=kept["Bucket"], Prefix="proxied")["Versions"]
+        self.assertEqual([given], [it["VersionId"] for it in versions])
         # Some clients take any 200 for the success of a change of tags.
         self.assert_error(missing.result(), 404, "NoSuchKey")
 

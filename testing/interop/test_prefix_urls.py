@@ -3,6 +3,7 @@
 import base64
 import socket
 import ssl
+import subprocess
 import time
 import tomllib
 import urllib.parse
@@ -91,6 +92,23 @@ class Use(PrefixCase):
                 self.assertLess(time.monotonic(), deadline, f"{folder}: {self.names(folder)}")
             count = ["-count_frames", "-show_entries", "stream=nb_read_frames", "-of", "csv=p=0"]
             self.assertIn("300", run("ffprobe", "-v", "error", *count, playlist))
+
+    @needs_ffmpeg
+    def test_ffmpeg_fails_if_it_goes_on_writing_after_a_refusal_or_has_waited_for_that(self):
+        def succeeds(url, options):
+            film = "-f lavfi -i testsrc=size=160x120:rate=10:duration=8 -tune zerolatency -g 5"
+            command = f"ffmpeg -nostdin -v quiet {options.format(film)} -method PUT {url}index.m3u8"
+            return subprocess.call(command.split(), timeout=TIMEOUT_S) == 0
+
+        self.assertFalse(succeeds(self.prefix_url(""), "-re {} -hls_time 0.5 -http_persistent 1"))
+        # With any user in its URL, it sends `Expect: 100-continue`.
+        for method in "GET", "PUT":
+            url = self.prefix_url("", method).replace("://", "://ffmpeg@")
+            self.assertEqual(succeeds(url, "{} -hls_time 2"), method == "PUT")
+        deadline = time.monotonic() + TIMEOUT_S
+        while len(self.names()) < 5:
+            self.assertLess(time.monotonic(), deadline)
+            time.sleep(0.1)
 
     def use_front_with_tls(self):
         node = next(cluster().rglob("gateway-0/node.pem")).parent

@@ -67,6 +67,19 @@ class SdkRetries(RawCase):
                 self.assert_holds("a", b"newer")
                 self.assertEqual(self.s3.get_object_tagging(**self.at("a"))["TagSet"], [])
 
+    def test_p3_a_a_retried_copy_of_a_part_gets_its_etag_whatever_has_become_of_its_source(self):
+        upload = {
+            "Key": "b",
+            "UploadId": self.s3.create_multipart_upload(**self.at("b"))["UploadId"],
+        }
+        options = upload | {"PartNumber": 1, "CopySource": self.at("a")}
+        for meanwhile in None, lambda: self.s3.delete_object(**self.at("a")):
+            for is_pinned in False, True:
+                etag = self.put("a", b"first")["ETag"]
+                pin = {"CopySourceIfMatch": etag} if is_pinned else {}
+                answer = self.retried(self.sdk.upload_part_copy, "a", meanwhile, **options, **pin)
+                self.assertEqual(answer["CopyPartResult"]["ETag"], etag)
+
     def test_p3_a_a_retried_delete_of_null_removes_one_version(self):
         for body, status in (b"original", "Enabled"), (b"edit", "Suspended"), (b"draft", "Enabled"):
             self.put("a", body)

@@ -48,3 +48,9 @@ class UserMetadata(RawCase):
             request = self.sign(method, "/a", {"User-Agent": "aws-sdk-java/1.12.780"})
             names = set(exchange(method, request.url, None, dict(request.headers)).headers)
             self.assertLessEqual({"Content-Length", "ETag", "x-amz-meta-m"}, names)
+
+    def test_text_that_a_client_has_signed_and_not_sent_is_refused_with_its_cause(self):
+        request = self.sign("PUT", "/a", {"x-amz-meta-m": "山田"})
+        answer = fetch("PUT", request.url, b"x", dict(request.headers) | {"x-amz-meta-m": "??"})
+        self.assert_error(answer, 403, "SignatureDoesNotMatch")
+        self.assertRegex(answer[1], b"x-amz-meta-m .* outside Latin-1")

@@ -10,6 +10,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt};
 use http::header::{AUTHORIZATION, HOST};
 use http::{Extensions, Method, Request, StatusCode, Uri, Version};
+use keelhaul_model::etag_digest;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::dto::{ListObjectsInput, ListObjectsV2Input, PostObjectInput};
@@ -196,7 +197,11 @@ impl Access {
         } else {
             return self.check_public(request).await.map(|()| self.accounts.anonymous());
         };
-        Intake::of(request.extensions_mut())?.keep_place_for(&account);
+        let signature = parameters(&head.uri)
+            .find(|(name, _)| ["signature", "x-amz-signature"].contains(&&**name));
+        let url = request.extensions_mut().get::<ByPrefixUrl>().map(|it| it.url.id());
+        let url = url.or(signature.map(|(_, value)| etag_digest(&value)));
+        Intake::of(request.extensions_mut())?.keep_place_for(&account, url)?;
         Ok(account)
     }
 
@@ -278,7 +283,7 @@ impl S3Access for Access {
             activity.tie_to_client();
         }
         if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
-            keep_alive.note_operation(request, &head.headers, &account);
+            keep_alive.note_operation(request, &head.headers, &account, &attempt);
         }
         request.extensions_mut().insert(account);
         request.extensions_mut().insert(head);

@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::accounts::Account;
+use crate::error::code_in;
 use crate::headers;
 use crate::prefix_url::PrefixUrl;
 
@@ -96,13 +97,12 @@ impl Refusals {
             Some(CopySource::Bucket { bucket, key, .. }) => Some((&**bucket, &**key)),
             _ => None,
         };
-        let xml = answer.body().bytes().unwrap_or_default();
-        let code = || str::from_utf8(&xml).ok()?.split_once("<Code>")?.1.split('<').next();
+        let code = code_in(answer).unwrap_or_else(|| status.as_str().to_owned());
         let report = |(bucket, name): (&str, &str)| ReportRefusal {
             bucket: bucket.to_owned(),
             name: name[..name.floor_char_boundary(MAX_NAME_BYTES)].to_owned(),
             method: method.as_str().chars().take(16).collect(),
-            error: code().unwrap_or(status.as_str()).to_owned(),
+            error: code.clone(),
         };
         [target].into_iter().chain(source.filter(|it| *it != target)).map(report).collect()
     }

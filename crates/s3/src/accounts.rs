@@ -128,6 +128,10 @@ impl Accounts {
         account.ok_or_else(|| s3_error!(InvalidAccessKeyId, "There is no such access key."))
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.by_key.read().len()
+    }
+
     pub(crate) fn anonymous(&self) -> Arc<Account> {
         self.anonymous.clone()
     }

@@ -5,6 +5,12 @@ use http::header::USER_AGENT;
 
 use crate::headers;
 
+/// Whether nothing shows that a request has passed a proxy.
+pub(crate) fn is_direct(headers: &HeaderMap) -> bool {
+    let marks = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
+    !marks.iter().any(|it| headers.contains_key(*it))
+}
+
 /// A request's `User-Agent`, in lower case.
 pub(crate) struct Agent(String);
 
@@ -16,6 +22,12 @@ impl Agent {
     /// Processes that are forked from one user of AWS's SDK for C++ all send the same series of ids.
     pub(crate) fn repeats_invocation_ids(&self) -> bool {
         self.0.contains("aws-sdk-cpp")
+    }
+
+    /// s3fs-fuse can give a copied part no condition. But where it only means to change metadata, it
+    /// begins its upload with `x-amz-metadata-directive`.
+    pub(crate) fn marks_changes_of_metadata(&self) -> bool {
+        self.0.starts_with("s3fs/")
     }
 
     /// Java's Netty client takes one for the final answer, and that for the answer to its next request.

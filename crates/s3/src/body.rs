@@ -298,6 +298,10 @@ impl Body {
         detail.into_tag(self.etag())
     }
 
+    pub(crate) fn is_whole(&self) -> bool {
+        matches!(self.end, Some(Ok(())))
+    }
+
     pub(crate) fn etag(&self) -> String {
         hex(&self.md5.digest())
     }

@@ -11,7 +11,7 @@ use http::{HeaderValue, Method, Request};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use keelhaul_mux::{Incoming, Permit, date_first_bytes};
+use keelhaul_mux::{Incoming, date_first_bytes};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncWrite};
 use tokio::time::{Instant, sleep, timeout};
@@ -26,7 +26,9 @@ use crate::interim::Interim;
 use crate::layer::Layer;
 use crate::lull::{Activity, Lull};
 use crate::overwrites::Arrival;
+use crate::places::Place;
 use crate::prefix_url;
+use crate::shared_id::Carrier;
 
 // A stalled client costs what these two and `PIECE_BYTES` allow, and some 20 KiB of tasks. Smaller ones would cost
 // more system calls for each byte. journal/stalled-http-clients.md has the measurements.
@@ -65,11 +67,11 @@ pub(crate) async fn serve_connection(
     // ffmpeg takes a plain close for the end of a chunked answer, so one that is cut must end in a reset.
     // Asking for that now covers the death of this process too.
     _ = socket.reset_on_close(true);
-    let permit = Arc::new(permit);
+    let place = handler.places.enter(permit);
     let serve = async {
         let Some(tls) = tls else {
             let origin = (address, accepted, Some(spoke_by));
-            return serve_http(&mut socket, origin, &permit, handler, &drain).await;
+            return serve_http(&mut socket, origin, &place, handler, &drain).await;
         };
         let handshake = tls.accept_with(&mut socket, |it| it.set_buffer_limit(Some(PIECE_BYTES)));
         let begin = async {
@@ -83,23 +85,23 @@ pub(crate) async fn serve_connection(
             begun = begin => match begun { Ok(begun) => begun, Err(_) => return false },
             _ = timeout(IDLE_TIME, drain.last_call()) => return false,
         };
-        serve_http(socket, (address, accepted, None), &permit, handler, &drain).await
+        serve_http(socket, (address, accepted, None), &place, handler, &drain).await
     };
     let is_cut = tokio::select! {
         biased;
-        () = permit.evicted() => false,
+        () = place.lost() => false,
         is_cut = serve => is_cut,
     };
     _ = socket.reset_on_close(is_cut);
     open.dec();
 }
 
-/// Says whether it has ended by cutting a chunked answer short.
+/// Says whether it must end in a reset, as it must if it has cut a chunked answer short.
 /// `first_sent_by` is known if the connection's first bytes were those of a request.
 async fn serve_http<S>(
     mut socket: S,
     (address, accepted, first_sent_by): (SocketAddr, Instant, Option<Instant>),
-    permit: &Arc<Permit>,
+    place: &Arc<Place>,
     handler: Arc<Handler>,
     drain: &Drain,
 ) -> bool
@@ -114,24 +116,30 @@ where
     let (interim, is_chunked) = (Interim::default(), &AtomicBool::new(false));
     let is_cut = |error: hyper::Error| error.is_user() && is_chunked.load(Ordering::Relaxed);
     let activity = Arc::new(Activity::default());
+    let (used, is_unheeded) = (Carrier::unique(), &AtomicBool::new(false));
     let service = service_fn(|mut request: Request<_>| {
         // Only these can wait for a writer.
         let is_viewer =
             request.method() == Method::GET && request.uri().path().starts_with(prefix_url::START);
         let under_way = activity.begin_request(is_viewer);
         let now = Instant::now();
-        request.extensions_mut().insert(match is_first.swap(false, Ordering::Relaxed) {
+        let is_first = is_first.swap(false, Ordering::Relaxed);
+        request.extensions_mut().insert(if is_first { Carrier::FRESH } else { used });
+        request.extensions_mut().insert(match is_first {
             true => Arrival { order: accepted, sent_by: first_sent_by.unwrap_or(now) },
             false => Arrival { order: now, sent_by: now },
         });
-        request.extensions_mut().insert(permit.clone());
+        request.extensions_mut().insert(place.clone());
         request.extensions_mut().insert(address);
         request.extensions_mut().insert(activity.clone());
         if Interim::suits(&request) {
             request.extensions_mut().insert(interim.clone());
         }
         let is_ignored = ffmpeg::ignores_answer(&request);
+        let reads_no_refusal = ffmpeg::reads_no_answer(&request);
         handler.clone().answer(request).map_ok(move |mut answer| {
+            is_unheeded
+                .store(reads_no_refusal && !ffmpeg::is_no_news(answer.status()), Ordering::Relaxed);
             is_muted.store(is_ignored && ffmpeg::is_no_news(answer.status()), Ordering::Relaxed);
             is_chunked.store(!answer.headers().contains_key(CONTENT_LENGTH), Ordering::Relaxed);
             if !is_ignored && drain.announced.is_cancelled() {
@@ -151,6 +159,8 @@ where
     };
     let watched = interim.sender().over(Mute(is_muted).over(activity.watch().over(&mut socket)));
     match activity.run(http.serve_connection(TokioIo::new(watched), service), patience).await {
+        // Nothing more would be saved, and ffmpeg notices only a write that fails.
+        Ok(Ok(())) if is_unheeded.load(Ordering::Relaxed) => return true,
         Ok(Ok(())) => {}
         Ok(Err(error)) => {
             // A download that was cut short ends here. Its client must see the connection close.

@@ -31,6 +31,9 @@ pub(crate) struct Detail {
     /// Of a part that was copied with neither a condition nor a version's id.
     #[prost(message, optional, tag = "7")]
     pub(crate) found: Option<Found>,
+    /// Of an upload whose client has shown that it writes new content, and not a copy of the whole.
+    #[prost(bool, tag = "8")]
+    pub(crate) may_cut: bool,
 }
 
 /// The whole object that a part's source turned out to be.

@@ -3,7 +3,7 @@
 use http::StatusCode;
 use keelhaul_client::{Error, ErrorKind};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
-use s3s::{S3Error, S3ErrorCode as Code, s3_error};
+use s3s::{HttpResponse, S3Error, S3ErrorCode as Code, s3_error};
 
 const NOT_IN_XML: &AsciiSet = &CONTROLS.add(b'&').add(b'<').add(b'>');
 
@@ -37,6 +37,12 @@ pub(crate) fn complete(
     let path = utf8_percent_encode(path, NOT_IN_XML);
     let end = format!("{message}<Resource>{path}</Resource><RequestId>{id}</RequestId></Error>");
     (status, xml.replace("</Error>", &end))
+}
+
+/// The code of the error that `answer` is.
+pub(crate) fn code_in(answer: &HttpResponse) -> Option<String> {
+    let xml = answer.body().bytes()?;
+    str::from_utf8(&xml).ok()?.split_once("<Code>")?.1.split('<').next().map(str::to_owned)
 }
 
 /// An error that S3 has, and `s3s` has no name for.

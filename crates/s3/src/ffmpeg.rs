@@ -20,15 +20,21 @@ use crate::prefix_url;
 /// later ones might.
 const VERSIONS: Range<(u32, u32)> = (59, 27)..(62, 0);
 
+/// Whether it is a put on a kept connection, which is not to be answered if all is well.
 pub(crate) fn ignores_answer<B>(request: &Request<B>) -> bool {
+    reads_no_answer(request)
+        && request.uri().path().starts_with(prefix_url::START)
+        && request.headers().get(CONNECTION).is_some_and(|it| it == "keep-alive")
+}
+
+pub(crate) fn reads_no_answer<B>(request: &Request<B>) -> bool {
     let text = |name| request.headers().get(name).and_then(|value| value.to_str().ok());
     let version = || {
         let mut numbers = text(USER_AGENT)?.strip_prefix("Lavf/")?.split('.').map(str::parse);
         Some((numbers.next()?.ok()?, numbers.next()?.ok()?))
     };
     request.method() == Method::PUT
-        && request.uri().path().starts_with(prefix_url::START)
-        && (text(CONNECTION), text(TRANSFER_ENCODING)) == (Some("keep-alive"), Some("chunked"))
+        && text(TRANSFER_ENCODING) == Some("chunked")
         && text(EXPECT).is_none()
         && version().is_some_and(|version| VERSIONS.contains(&version))
 }

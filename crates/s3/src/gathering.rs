@@ -48,6 +48,10 @@ pub(crate) struct Gathering<'a> {
 }
 
 impl Gathering<'_> {
+    pub(crate) fn has_turn(&self) -> bool {
+        !self.turn.is_empty()
+    }
+
     /// Counts an entry. Once the list is long, this waits for room for all of it, at that size of entry.
     pub(crate) async fn count(&mut self, entry: &impl Message) {
         self.entries += 1;

@@ -29,6 +29,7 @@ use crate::head::{self, FirstPass};
 use crate::intake::{INTAKE, Intake, MAX_DOCUMENT_BYTES};
 use crate::keep_alive::KeepAlive;
 use crate::metrics::Metrics;
+use crate::places::Places;
 use crate::prefix_url::{self, PrefixUrl};
 use crate::presign::MAX_PRESIGN_TIME;
 use crate::query::parameters;
@@ -43,10 +44,12 @@ pub(crate) struct Handler {
     metrics: Metrics,
     refusals: Refusals,
     memory: Arc<Allowance>,
+    pub(crate) places: Arc<Places>,
 }
 
 impl Handler {
     pub(crate) fn new(accounts: Arc<Accounts>, metrics: Metrics, config: &Config) -> Self {
+        let places = Places::new(config.max_clients, accounts.clone());
         let (access, domain) = (Access::new(accounts), Domain::new(&config.domain));
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_DOCUMENT_BYTES;
@@ -66,6 +69,7 @@ impl Handler {
             scheme: Scheme(if config.tls.is_some() { "https" } else { "http" }),
             metrics,
             refusals: Refusals::new(),
+            places,
             memory: Arc::new(Allowance::new(config.client.memory)),
         }
     }
@@ -176,7 +180,7 @@ impl Handler {
         url: Option<S3Result<PrefixUrl>>,
         intake: &Arc<Intake>,
     ) -> S3Result<HttpResponse> {
-        let attempt = Attempt::of(request.method(), request.headers(), request.uri());
+        let attempt = Attempt::of(&request);
         if let Some(url) = url.transpose()? {
             self.access.admit(&url, &mut request, &attempt).await?;
         }
@@ -188,6 +192,7 @@ impl Handler {
         request.extensions_mut().insert(intake.clone());
         request.extensions_mut().insert(self.scheme);
         let other = with_slash(&request).filter(|_| self.domain.bucket_of(&request).is_none());
+        let lost_text = resign::lost_text(request.headers());
         let mut answer = self.pass(request, intake).await?;
         if let Some(other) = other
             && answer.status() == StatusCode::FORBIDDEN
@@ -197,7 +202,16 @@ impl Handler {
         }
         match head::second_pass(&mut answer) {
             Some(request) => self.pass(request, intake).await,
-            None => Ok(answer),
+            None => match lost_text {
+                Some(cause)
+                    if error::code_in(&answer).as_deref() == Some(cause.code().as_str()) =>
+                {
+                    // Java's clients read no message that comes before they have sent their body.
+                    intake.skip().await;
+                    Err(cause)
+                }
+                _ => Ok(answer),
+            },
         }
     }
 

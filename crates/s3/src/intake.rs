@@ -22,14 +22,15 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use http::{Extensions, Method};
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Body as _, Frame, Incoming};
-use keelhaul_mux::Permit;
 use parking_lot::Mutex;
 use s3s::{Body, S3Error, S3Result, s3_error};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::accounts::Account;
 use crate::allowance::{Allowance, Grant};
 use crate::form_head::{Field, FormHead};
+use crate::places::Place;
 
 /// What a request may hold without any shared memory.
 const OWN_BYTES: usize = 128 << 10;
@@ -37,6 +38,9 @@ const OWN_BYTES: usize = 128 << 10;
 /// Enough for a completion of 10,000 parts, with checksums.
 pub(crate) const MAX_DOCUMENT_BYTES: usize = 4 << 20;
 pub(crate) const MAX_FORM_BYTES: usize = 32 << 20;
+
+/// A document's memory is also that of its parsed form, and then of its answer.
+const DOCUMENT_GROWTH: usize = 6;
 
 /// The most that is read before a signature is checked. A form has its signature among the fields
 /// that come before its file, and S3 allows those 20 KB.
@@ -61,13 +65,13 @@ tokio::task_local! {
 pub(crate) struct Intake {
     allowance: Arc<Allowance>,
     /// Its connection's.
-    place: Option<Arc<Permit>>,
+    place: Option<Arc<Place>>,
     /// As its `Content-Length` says.
     length: Option<usize>,
     unread: Mutex<Option<Incoming>>,
     /// Whose secret `s3s` has asked for. It reads no further if the signature is then wrong.
     signer: OnceLock<Arc<Account>>,
-    set_aside: OnceLock<Grant>,
+    set_aside: OnceLock<Arc<Grant>>,
     document: OnceLock<Bytes>,
     fields: OnceLock<Vec<Field>>,
     has_ended: AtomicBool,
@@ -78,7 +82,7 @@ impl Intake {
     pub(crate) fn new(
         body: Incoming,
         allowance: Arc<Allowance>,
-        place: Option<Arc<Permit>>,
+        place: Option<Arc<Place>>,
     ) -> Arc<Self> {
         Arc::new(Self {
             allowance,
@@ -103,8 +107,9 @@ impl Intake {
     }
 
     /// Keeps the connection from making room for a newer one, now that it has shown the rights of `account`.
-    pub(crate) fn keep_place_for(&self, account: &Account) {
-        self.place.iter().filter(|_| !account.is_refused()).for_each(|it| it.confirm());
+    pub(crate) fn keep_place_for(&self, account: &Account, url: Option<u64>) -> S3Result<()> {
+        let place = self.place.as_ref().filter(|_| !account.is_refused());
+        place.map_or(Ok(()), |it| it.keep_for(&account.key.access_key, url))
     }
 
     pub(crate) fn has_signer(&self) -> bool {
@@ -158,8 +163,9 @@ impl Intake {
         if length > MAX_DOCUMENT_BYTES {
             return Err(s3_error!(MaxMessageLengthExceeded, "A document may not exceed 4 MiB."));
         }
-        if length > OWN_BYTES {
-            self.set_aside(account, length).await?;
+        let needed = (length * DOCUMENT_GROWTH).min(MAX_DOCUMENT_BYTES);
+        if needed > OWN_BYTES {
+            self.set_aside(account, needed).await?;
         }
         let document =
             Copier::new(self.pieces()).copy(length + 1, || self.until_in_the_way()).await?;
@@ -219,7 +225,7 @@ impl Intake {
             });
         }
         let account = self.signer.get().ok_or_else(|| s3_error!(MalformedPOSTRequest))?;
-        self.keep_place_for(account);
+        self.keep_place_for(account, None)?;
         let too_large = || s3_error!(EntityTooLarge, "A form may not exceed 32 MiB.");
         if copier.copied >= OWN_BYTES && self.set_aside.get().is_none() {
             let length = Some(self.length.unwrap_or(MAX_FORM_BYTES));
@@ -240,12 +246,13 @@ impl Intake {
         }
     }
 
-    /// Has a long `answer` count against the allowance until it has been sent, for which its client may
-    /// take any time. It cannot wait for that, since it has its memory already.
+    /// Has a long `answer` count against the allowance until it has been sent. It cannot wait for that, since
+    /// it has its memory already. A client that is late in reading it is cut off when others lack memory.
     pub(crate) fn charge_answer(&self, answer: Bytes, anonymous: &Account) -> S3Result<Bytes> {
         struct Charged {
             answer: Bytes,
-            _permits: Grant,
+            _permits: Arc<Grant>,
+            _watch: AbortOnDropHandle<()>,
         }
         impl AsRef<[u8]> for Charged {
             fn as_ref(&self) -> &[u8] {
@@ -256,13 +263,25 @@ impl Intake {
             return Ok(answer);
         }
         let account = self.signer.get().map_or(anonymous, |it| it);
-        let _permits = self.allowance.take(account, answer.len())?;
+        let _permits = match (self.document.get(), self.set_aside.get()) {
+            // A write has taken effect by now, and has paid for its answer.
+            (Some(_), Some(grant)) => grant.clone(),
+            (Some(_), None) => return Ok(answer),
+            (None, _) => self.allowance.take(account, answer.len())?.into(),
+        };
+        let (allowance, place) = (self.allowance.clone(), self.place.as_ref().map(Arc::downgrade));
+        let earned = Duration::from_secs(answer.len() as u64 / MIN_BYTES_PER_SECOND);
+        let _watch = AbortOnDropHandle::new(tokio::spawn(async move {
+            sleep(TIMEOUT + earned).await;
+            allowance.shortage().await;
+            place.and_then(|it| it.upgrade()).inspect(|it| it.cut());
+        }));
         // It was built by doubling, so it may have twice as much memory as it needs.
-        Ok(Bytes::from_owner(Charged { answer: Bytes::copy_from_slice(&answer), _permits }))
+        Ok(Bytes::from_owner(Charged { answer: Bytes::copy_from_slice(&answer), _permits, _watch }))
     }
 
     async fn set_aside(&self, account: &Account, bytes: usize) -> S3Result<()> {
-        _ = self.set_aside.set(self.allowance.wait_for(account, bytes).await?);
+        _ = self.set_aside.set(self.allowance.wait_for(account, bytes).await?.into());
         Ok(())
     }
 }

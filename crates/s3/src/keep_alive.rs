@@ -17,12 +17,14 @@ use http::{HeaderMap, HeaderValue};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
 use s3s::access::S3AccessContext;
+use s3s::header::X_AMZ_VERSION_ID;
 use s3s::{Body, HttpError, HttpResponse};
 use tokio::time::{sleep, timeout};
 
 use crate::accounts::Account;
-use crate::agent::Agent;
+use crate::agent::{Agent, is_direct};
 use crate::interim::Interim;
+use crate::retries::Attempt;
 
 /// The longest silence. With less, more errors lose their status. Java's SDK waits for 30 s.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -30,8 +32,9 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// How much longer a silence may be, to learn whether a bucket has versions.
 const SETTINGS_PATIENCE: Duration = Duration::from_millis(500);
 
-/// They show that a request has passed a proxy, which may not pass interim answers on.
-const PROXY_HEADERS: [&str; 4] = ["forwarded", "via", "x-forwarded-for", "x-real-ip"];
+/// A version's id can only be in a header. An SDK retries on this, and at once gets the whole first answer.
+const ASK_AGAIN: &str = "<Error><Code>InternalError</Code><Message>The copy is saved, but took too long \
+    for this answer to have its version id. A retry gets that, and copies nothing.</Message></Error>";
 
 /// Rust's `object_store` takes a 200 for success unless it finds this word or `SlowDown` in the body.
 const LATE_ERROR: &str =
@@ -44,7 +47,12 @@ type Outcome = BoxFuture<'static, Result<HttpResponse, HttpError>>;
 
 /// Says how a request's client is kept waiting, once its operation is known and let in.
 #[derive(Clone, Default)]
-pub(crate) struct KeepAlive(Arc<OnceLock<Sign>>);
+pub(crate) struct KeepAlive(Arc<OnceLock<Waiter>>);
+
+struct Waiter {
+    sign: Sign,
+    has_retries: bool,
+}
 
 /// What shows a client that its request is being worked on.
 enum Sign {
@@ -60,12 +68,13 @@ impl KeepAlive {
         request: &mut S3AccessContext<'_>,
         headers: &HeaderMap,
         account: &Arc<Account>,
+        attempt: &Attempt,
     ) {
         let interim = request.extensions_mut().remove::<Interim>();
-        let is_direct = || !PROXY_HEADERS.iter().any(|it| headers.contains_key(*it));
-        _ = self.0.set(match (request.s3_op().name(), interim) {
+        let sign = match (request.s3_op().name(), interim) {
+            // A proxy may not pass interim answers on.
             ("CopyObject", Some(interim))
-                if is_direct() && Agent::of(headers).takes_many_interim_answers() =>
+                if is_direct(headers) && Agent::of(headers).takes_many_interim_answers() =>
             {
                 let bucket = request.s3_path().get_bucket_name().unwrap_or_default();
                 Sign::ByBucket(interim, account.clone(), bucket.to_owned())
@@ -75,7 +84,8 @@ impl KeepAlive {
                 Sign::Interim(interim)
             }
             _ => return,
-        });
+        };
+        _ = self.0.set(Waiter { sign, has_retries: attempt.has_retries });
     }
 
     /// The answer that `outcome` comes to, or one that stands for it if that takes too long.
@@ -83,14 +93,14 @@ impl KeepAlive {
         tokio::select! {
             biased;
             answer = &mut outcome => answer,
-            () = self.until_early_answer() => Ok(early_answer(outcome)),
+            () = self.until_early_answer() => Ok(early_answer(outcome, self.0.get().is_some_and(|it| it.has_retries))),
         }
     }
 
     async fn until_early_answer(&self) {
         loop {
             sleep(SILENCE).await;
-            match self.0.get() {
+            match self.0.get().map(|it| &it.sign) {
                 None => {}
                 Some(Sign::EarlyAnswer) => return,
                 Some(Sign::Interim(interim)) => interim.send(),
@@ -106,10 +116,13 @@ impl KeepAlive {
 }
 
 /// The write goes on only while its answer is being sent, so it is given up if its client leaves.
-fn early_answer(outcome: Outcome) -> HttpResponse {
-    let rest = stream::try_unfold(Some(outcome), |outcome| async move {
+fn early_answer(outcome: Outcome, has_retries: bool) -> HttpResponse {
+    let rest = stream::try_unfold(Some(outcome), move |outcome| async move {
         let Some(mut outcome) = outcome else { return Ok(None) };
         match timeout(SILENCE, &mut outcome).await {
+            Ok(Ok(answer)) if has_retries && answer.headers().contains_key(X_AMZ_VERSION_ID) => {
+                Ok(Some((Bytes::from(ASK_AGAIN), None)))
+            }
             Ok(Ok(answer)) => Ok(Some((root_of(&answer), None))),
             Ok(Err(_)) => Err(io::Error::other("the answer could not be written")),
             Err(_) => Ok(Some((Bytes::from(" "), Some(outcome)))),
@@ -138,7 +151,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_copy_of_an_hour_is_never_silent_for_long() {
         let (keep_alive, patience) = (KeepAlive::default(), Duration::from_secs(30));
-        _ = keep_alive.0.set(Sign::EarlyAnswer);
+        _ = keep_alive.0.set(Waiter { sign: Sign::EarlyAnswer, has_retries: false });
         let done = HttpResponse::new(format!("{DECLARATION}<Done/>").into());
         let outcome = sleep(Duration::from_hours(1)).map(|()| Ok(done)).boxed();
         let mut answer = timeout(patience, keep_alive.answer(outcome)).await.unwrap().unwrap();

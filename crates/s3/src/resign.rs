@@ -7,13 +7,13 @@
 
 use aws_lc_rs::constant_time;
 use http::header::AUTHORIZATION;
-use http::{HeaderValue, Request};
+use http::{HeaderMap, HeaderValue, Request};
 use percent_encoding::{percent_decode_str, percent_encode};
 use s3s::region::Region;
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 
 use crate::accounts::Accounts;
-use crate::headers::{self, USER_PREFIX};
+use crate::headers::{self, CONTENT, USER_PREFIX};
 use crate::presign::REGION;
 use crate::presign::{IN_PATH, IN_QUERY, signature};
 use crate::query::{pairs, parameters};
@@ -31,6 +31,19 @@ pub(crate) struct Authorization<'a> {
 /// The `Authorization` that was replaced. The signatures of a body's chunks depend on it.
 #[derive(Clone)]
 pub(crate) struct Replaced(pub(crate) HeaderValue);
+
+/// Why a signature may not match. The SDKs for Java sign any text, and send `?` for what Latin-1 lacks.
+pub(crate) fn lost_text(headers: &HeaderMap) -> Option<S3Error> {
+    let (name, _) = headers.iter().find(|(name, value)| {
+        (name.as_str().starts_with(USER_PREFIX) || CONTENT.contains(name))
+            && value.as_bytes().contains(&b'?')
+    })?;
+    Some(s3_error!(
+        SignatureDoesNotMatch,
+        "{name} has a ?, which some clients send in place of a character that they have signed, \
+         if it is outside Latin-1. Encode such text, for example as =?UTF-8?B?BASE64?= (RFC 2047)."
+    ))
+}
 
 /// Gives a request the headers that were signed, where its client has sent them in another way.
 pub(crate) fn restore_headers<B>(request: &mut Request<B>) -> S3Result<()> {

@@ -4,7 +4,7 @@
 //! the same `amz-sdk-invocation-id`, and `amz-sdk-request` numbers them.
 
 use bytes::Bytes;
-use http::{HeaderMap, Method, Uri};
+use http::Request;
 use keelhaul_client::{Client, CompleteOptions, Error, ErrorKind, Key, MultipartId, ObjectInfo};
 use md5::{Digest, Md5};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
@@ -13,39 +13,55 @@ use crate::agent::Agent;
 use crate::error::{cause_of, is_unknown};
 use crate::headers;
 use crate::query::parameters;
+use crate::shared_id::{SharedId, ambiguous};
 
 /// What a request says of the write that it is an attempt at.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(crate) struct Attempt {
     id: Option<Bytes>,
     /// The id is an `Idempotency-Key`, which must be honoured or refused.
     pub(crate) is_keyed: bool,
     /// An earlier attempt with this id may have taken effect, or may yet.
     pub(crate) may_be_repeat: bool,
+    /// Its SDK has not said that it is the last, and a further one would get this one's result.
+    pub(crate) has_retries: bool,
+    /// An id that other calls may have too. It gives no key until it has been [adopted](Self::adopt).
+    pub(crate) shared: Option<SharedId>,
 }
 
 impl Attempt {
-    pub(crate) fn of(method: &Method, headers: &HeaderMap, uri: &Uri) -> Self {
-        let unmarked = Self { id: None, is_keyed: false, may_be_repeat: false };
+    pub(crate) fn of<B>(request: &Request<B>) -> Self {
+        let (method, headers) = (request.method(), request.headers());
         if method.is_safe() {
-            return unmarked;
+            return Self::default();
         }
         if let Some(key) = headers.get("idempotency-key") {
             let id = Some(Bytes::copy_from_slice(key.as_bytes()));
-            return Self { id, is_keyed: true, may_be_repeat: true };
+            return Self { id, is_keyed: true, may_be_repeat: true, ..Self::default() };
         }
-        let Some(call) = headers::text(headers, "amz-sdk-invocation-id") else { return unmarked };
-        if Agent::of(headers).repeats_invocation_ids() {
-            return unmarked;
-        }
-        // A library that splits a call into parts may give them all its headers.
-        let part = parameters(uri).find(|it| it.0 == "partnumber").unwrap_or_default().1;
-        let id = Some(Md5::digest(format!("{call} {method} {part}")).to_vec().into());
+        let Some(call) = headers::text(headers, "amz-sdk-invocation-id") else {
+            return Self::default();
+        };
         let count = headers::text(headers, "amz-sdk-request").unwrap_or_default();
-        let is_first = count.split(';').any(|it| it.trim() == "attempt=1")
+        let field = |name| count.split(';').find_map(|it| it.trim().strip_prefix(name));
+        let is_first = field("attempt=") == Some("1")
             // Older SDKs for Java count only their retries.
             || headers::text(headers, "amz-sdk-retry").is_some_and(|it| it.starts_with("0/"));
-        Self { id, may_be_repeat: !is_first, ..unmarked }
+        let may_be_repeat = !is_first;
+        if Agent::of(headers).repeats_invocation_ids() {
+            let shared = Some(SharedId::of(request, &call));
+            return Self { may_be_repeat, shared, ..Self::default() };
+        }
+        // A library that splits a call into parts may give them all its headers.
+        let part = parameters(request.uri()).find(|it| it.0 == "partnumber").unwrap_or_default().1;
+        let id = Some(Md5::digest(format!("{call} {method} {part}")).to_vec().into());
+        let has_retries = field("attempt=") != field("max=");
+        Self { id, may_be_repeat, has_retries, ..Self::default() }
+    }
+
+    /// The same, with keys that are made of its shared id.
+    pub(crate) fn adopt(&self) -> Self {
+        Self { id: self.shared.as_ref().map(SharedId::bytes), ..self.clone() }
     }
 
     pub(crate) fn key(&self) -> Option<Key> {
@@ -65,7 +81,7 @@ impl Attempt {
     }
 
     fn key_with(&self, id: Bytes) -> Key {
-        let key = Key::new(id).keeping_refusal();
+        let key = if self.shared.is_some() { Key::new(id) } else { Key::new(id).keeping_refusal() };
         let key = if self.is_keyed { key } else { key.passing() };
         if self.may_be_repeat { key } else { key.unused() }
     }
@@ -81,17 +97,27 @@ impl Attempt {
 
     /// The same for any refusal that depends on what may have changed since, or may yet.
     pub(crate) fn judge(&self, error: S3Error) -> S3Error {
-        use S3ErrorCode::{AccessDenied, InvalidBucketState, NoSuchBucket, NoSuchVersion};
+        use S3ErrorCode::{
+            AccessDenied, BucketAlreadyOwnedByYou, InvalidBucketState, NoSuchBucket, NoSuchVersion,
+            PreconditionFailed,
+        };
         let cause = cause_of(&error);
         let may_differ = match error.code() {
             AccessDenied => !cause.is_some_and(Error::is_locked),
             InvalidBucketState => true,
+            // With no key, it may be an earlier attempt that has made these so.
+            PreconditionFailed | BucketAlreadyOwnedByYou => self.id.is_none(),
             // Only a key's result stops a request that no front has read yet (O-74).
             NoSuchBucket => {
                 !cause.is_some_and(|it| it.lacks_source_bucket() || it.is_kept_refusal())
             }
             // Each attempt looks for the version `null` anew.
             NoSuchVersion => cause.is_none(),
+            _ if self.shared.is_some()
+                && cause.is_some_and(|it| it.kind() == ErrorKind::KeyReused) =>
+            {
+                return ambiguous();
+            }
             // An SDK's key is that of one call, so it is this call that has a result.
             _ => !self.is_keyed && cause.is_some_and(|it| it.kind() == ErrorKind::KeyReused),
         };
@@ -99,7 +125,7 @@ impl Attempt {
     }
 
     /// What an earlier attempt at an SDK's call has saved, in place of the `refusal` of this one. They
-    /// may differ, since each looks for the version `null` anew.
+    /// may differ, since each looks anew for its source, or for the version `null`.
     pub(crate) async fn or_earlier(
         &self,
         client: &Client,

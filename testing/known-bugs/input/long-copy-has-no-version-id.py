@@ -2,11 +2,16 @@
 
 Promise: versioning works through S3 (guide/s3), where that header names the new version.
 The server stands still for 12 s, in place of a master of many gigabytes. In the control it is 1 s.
-boto3 is spared unless it comes through a proxy, so here it adds a proxy's header.
+AWS's SDKs are spared, so here boto3 passes for a client that marks no retries.
 Right: boto3's answer has the `VersionId` that a head then shows.
 """
 
 from scene import keep_versions, main
+
+
+def disguise(request, **_):
+    request.headers["User-Agent"] = "MinIO"
+    del request.headers["amz-sdk-invocation-id"]
 
 
 def reproduce(scene, control):
@@ -16,7 +21,7 @@ def reproduce(scene, control):
     at = {"Bucket": "films", "Key": "copy.mov"}
 
     def copy(s3):
-        s3.meta.events.register("before-send", lambda request, **_: request.headers.update(Via="a"))
+        s3.meta.events.register("before-send", disguise)
         return s3.copy_object(**at, CopySource="films/master.mov")
 
     answer = scene.while_paused(1 if control else 12, copy)

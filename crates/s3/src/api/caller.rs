@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use keelhaul_client::Key;
+use keelhaul_node::token::Verb;
 use s3s::dto::{Initiator, Owner};
 use s3s::{S3Request, S3Result, s3_error};
 
@@ -12,8 +14,10 @@ use crate::clients::ClientLease;
 use crate::head::Head;
 use crate::retries::Attempt;
 use crate::settings::Settings;
+use crate::shared_id::{Receipts, Standing, ambiguous};
 
 /// Who has sent a request.
+#[derive(Clone)]
 pub(super) struct Caller {
     pub(super) account: Arc<Account>,
     /// A download keeps it until its body has ended.
@@ -22,6 +26,8 @@ pub(super) struct Caller {
     pub(super) sender: Arc<Sender>,
     /// If not, it has the account's rights only as far as a URL or a bucket's settings lend them.
     pub(super) is_signed: bool,
+    /// Its key's result may be another call's: see [`crate::shared_id`].
+    is_ambiguous: bool,
 }
 
 impl Caller {
@@ -49,7 +55,37 @@ impl Caller {
     ) -> S3Result<Self> {
         let proxied = sender.proxied(&account, attempt.call(&account.key.access_key));
         let client = Arc::new(account.lease(proxied)?);
-        Ok(Self { client, account, attempt, sender, is_signed })
+        Ok(Self { client, account, attempt, sender, is_signed, is_ambiguous: false })
+    }
+
+    /// The same for a write of one name, with its `key` if it has a shared id that may be its own.
+    ///
+    /// A write that `is_conditional` gets none, or two calls that raced could both be told of success.
+    pub(super) async fn writing(
+        &self,
+        (verb, at): (Verb, (&str, &str)),
+        is_conditional: bool,
+        key: impl FnOnce(&Attempt) -> Option<Key>,
+    ) -> S3Result<Self> {
+        let adopted = self.attempt.adopt();
+        let shared = self.attempt.shared.as_ref().filter(|_| !is_conditional);
+        let Some((shared, key)) = shared.zip(key(&adopted)) else { return Ok(self.clone()) };
+        let receipts = Receipts { client: &self.client, at, verb };
+        let standing = Box::pin(shared.standing(receipts, key, adopted.may_be_repeat)).await?;
+        let mut attempt =
+            if standing == Standing::NewCall { self.attempt.clone() } else { adopted };
+        attempt.may_be_repeat =
+            matches!(standing, Standing::Ambiguous | Standing::First { may_be_repeat: true });
+        Ok(Self { attempt, is_ambiguous: standing == Standing::Ambiguous, ..self.clone() })
+    }
+
+    /// A write's `result`. If that may be another call's, it is what `find` shows to be so already.
+    pub(super) async fn own_result<T, F: Future<Output = Option<T>>>(
+        &self,
+        result: S3Result<T>,
+        find: impl FnOnce() -> F,
+    ) -> S3Result<T> {
+        if self.is_ambiguous { Box::pin(find()).await.ok_or_else(ambiguous) } else { result }
     }
 
     /// For after a read, which may have been delayed until its bucket had become private.

@@ -1,17 +1,19 @@
 //! The completion of a multipart upload.
 
 use std::collections::HashMap;
+use std::mem;
 
 use http::StatusCode;
 use keelhaul_client::{CompleteOptions, ErrorKind, Key, Multipart, ObjectInfo, PartInfo, PartPage};
 use keelhaul_model::checksum::BodySum;
+use keelhaul_model::limits::MAX_PARTS;
 use md5::{Digest, Md5};
 use s3s::dto::{CompleteMultipartUploadInput, CompleteMultipartUploadOutput, CompletedPart};
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use tokio::task::spawn_blocking;
 
 use super::caller::Caller;
-use super::multipart::{detail_of, has_ended, part_etag, planned, upload};
+use super::multipart::{detail_of, gather_parts, has_ended, part_etag, planned, upload};
 use super::{retention, version_id};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
 use crate::detail::{Detail, checksum_of};
@@ -45,8 +47,9 @@ pub(super) async fn complete_multipart_upload(
     );
     let options = |key| CompleteOptions { key: Some(key), condition, ..CompleteOptions::default() };
 
-    let object = match tokio::try_join!(upload.parts_page(0, 0), upload.parts()) {
-        Ok((page, saved)) => {
+    let object = match gather_parts(caller, &upload, 0, MAX_PARTS as usize).await {
+        Ok((mut page, _turn)) => {
+            let saved = mem::take(&mut page.parts);
             if detail_of(&page).id_suffix != upload_id::suffix(begun_with)? {
                 return Err(upload_id::unknown());
             }
@@ -129,7 +132,8 @@ async fn join(
     let unrecorded = detail_of(page).retain_until_ms.filter(|_| begun_on.is_none());
     options.retention =
         unrecorded.map(|it| retention::until(it, &request.headers)).filter(|it| it.left_ms > 0);
-    (options.tag, options.based_on) = (object.tag.clone(), basis(parts, size, begun_on)?);
+    (options.tag, options.based_on) =
+        (object.tag.clone(), basis(parts, size, begun_on, detail_of(page).may_cut)?);
     let written = upload.complete(parts, options).await.map_err(|error| match error.kind() {
         ErrorKind::SourceChanged => conflict("The object has changed since its copy began."),
         _ => to_s3(error),
@@ -141,8 +145,13 @@ async fn join(
 ///
 /// A client chooses its ranges for a source that it has looked at earlier, and not all clients say
 /// which that was. So this fails if the parts show that it may have been another.
-fn basis(parts: &[PartInfo], size: u64, begun_on: Option<u64>) -> S3Result<Option<u64>> {
-    let (mut sources, mut oldest, mut cuts_itself) = (HashMap::new(), None, true);
+fn basis(
+    parts: &[PartInfo],
+    size: u64,
+    begun_on: Option<u64>,
+    may_cut: bool,
+) -> S3Result<Option<u64>> {
+    let (mut sources, mut oldest, mut cuts_itself) = (HashMap::new(), None, !may_cut);
     for Detail { based_on, found, .. } in parts.iter().map(|it| Detail::of(it.tag.as_ref())) {
         if found.is_some_and(|it| *sources.entry(it.name).or_insert(it) != it) {
             return Err(conflict(

@@ -6,6 +6,7 @@ use keelhaul_client::{
     Condition, CopyOptions, Download, ErrorKind, GetOptions, Metadata, ObjectInfo, Range, Tag,
 };
 use keelhaul_model::etag_digest;
+use keelhaul_node::token::Verb;
 use md5::{Digest, Md5};
 use prost::Message;
 use s3s::dto::{
@@ -22,11 +23,12 @@ use super::{ROUNDS, retention};
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, with_checksum};
 use crate::conditions::{self, Preconditions, Verdict};
-use crate::detail::{Found, checksum_of};
+use crate::detail::{Detail, Found, checksum_of};
 use crate::error::{condition_failed, to_s3};
 use crate::etag;
 use crate::headers;
 use crate::metadata::{metadata_in, timestamp};
+use crate::retries::Attempt;
 use crate::tags::Tags;
 
 /// The beginnings of the headers, besides its metadata, that say how a copy is to be made.
@@ -70,14 +72,32 @@ pub(super) async fn copy_object(
     request: S3Request<CopyObjectInput>,
 ) -> S3Result<CopyObjectOutput> {
     let to = (&*request.input.bucket, &*request.input.key);
+    let is_conditional = conditions::for_write(&request.headers)?.is_some();
+    let caller = &caller.writing((Verb::Write, to), is_conditional, Attempt::key).await?;
     let copy = match make_copy(caller, &request).await {
-        Ok(copy) => copy,
-        Err(error) => caller.attempt.or_earlier(&caller.client, to, error).await?,
+        Err(error) => caller.attempt.or_earlier(&caller.client, to, error).await,
+        copy => copy,
     };
+    let copy = caller.own_result(copy, || find_copy(caller, &request)).await?;
     Ok(copied(&request.headers, &copy))
 }
 
-async fn make_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3Result<ObjectInfo> {
+/// The destination, if it is already what the copy would make it.
+async fn find_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> Option<ObjectInfo> {
+    let from = Original::new(caller, &request.headers).await.ok()?;
+    let source = from.target().head(caller).await.ok().filter(|it| from.check(it).is_ok())?;
+    let found = caller.client.head(&request.input.bucket, &request.input.key, None).await.ok()?;
+    let (mut metadata, tags) = replacements(request).ok()?;
+    combine(&mut metadata, tags.as_ref(), &source);
+    let metadata = metadata.or(source.metadata).unwrap_or_default();
+    let has_bytes = (found.size, found.checksum) == (source.size, source.checksum);
+    (has_bytes && found.metadata.clone().unwrap_or_default() == metadata).then_some(found)
+}
+
+/// What a copy is to have in place of its source's.
+fn replacements(
+    request: &S3Request<CopyObjectInput>,
+) -> S3Result<(Option<Metadata>, Option<Tags>)> {
     let input = &request.input;
     let metadata = match replaces(input.metadata_directive.as_ref().map(|it| it.as_str()))? {
         true => Some(metadata_in(request, &input.metadata)?),
@@ -87,6 +107,11 @@ async fn make_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3R
         true => Some(Tags::from_headers(&request.headers)?),
         false => None,
     };
+    Ok((metadata, tags))
+}
+
+async fn make_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3Result<ObjectInfo> {
+    let (input, (metadata, tags)) = (&request.input, replacements(request)?);
     let retention = retention::asked(caller, (&input.bucket, &input.key), request).await?;
     let condition = conditions::for_write(&request.headers)?;
     let (from, to) =
@@ -205,7 +230,20 @@ pub(super) async fn upload_part_copy(
     caller: &Caller,
     request: S3Request<UploadPartCopyInput>,
 ) -> S3Result<UploadPartCopyOutput> {
-    let input = request.input;
+    let refusal = match copy_part(caller, &request).await {
+        Ok(copied) => return Ok(copied),
+        Err(error) => error,
+    };
+    let at = (&*request.input.bucket, &*request.input.key);
+    let earlier = caller.attempt.or_earlier(&caller.client, at, refusal).await?;
+    Ok(copied_part(earlier.tag, earlier.modified_ms, None))
+}
+
+async fn copy_part(
+    caller: &Caller,
+    request: &S3Request<UploadPartCopyInput>,
+) -> S3Result<UploadPartCopyOutput> {
+    let input = &request.input;
     let range = match input.copy_source_range.as_deref().map(dto::Range::parse) {
         None => None,
         Some(Ok(dto::Range::Int { first, last: Some(last) })) => Some(first..last + 1),
@@ -232,17 +270,22 @@ pub(super) async fn upload_part_copy(
     let found = (!is_pinned).then_some(Found { name, checksum, size });
     let mut body = Body::copied(&caller.account, download, claims).of_source(based_on, found);
     let part = store_part(caller, &upload, input.part_number, &mut body).await?;
+    Ok(copied_part(part.tag, part.modified_ms, copy_source_version_id))
+}
+
+fn copied_part(
+    tag: Option<Tag>,
+    modified_ms: u64,
+    copy_source_version_id: Option<String>,
+) -> UploadPartCopyOutput {
+    let checksum = Detail::of(tag.as_ref()).checksum;
     let result = CopyPartResult {
-        e_tag: Some(ETag::Strong(body.etag())),
-        last_modified: Some(timestamp(part.modified_ms)),
+        e_tag: tag.map(|it| ETag::Strong(it.etag)),
+        last_modified: Some(timestamp(modified_ms)),
         ..CopyPartResult::default()
     };
-    let copy_part_result = Some(with_checksum!(result, body.checksum()));
-    Ok(UploadPartCopyOutput {
-        copy_part_result,
-        copy_source_version_id,
-        ..UploadPartCopyOutput::default()
-    })
+    let copy_part_result = Some(with_checksum!(result, checksum));
+    UploadPartCopyOutput { copy_part_result, copy_source_version_id, ..Default::default() }
 }
 
 async fn open(caller: &Caller, from: &Original, range: Option<Range>) -> S3Result<Download> {

@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, stream};
 use keelhaul_client::{Condition, DeleteOptions, Error, ErrorKind, Key, ObjectInfo};
+use keelhaul_node::token::Verb;
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETag, ObjectIdentifier,
@@ -13,6 +14,7 @@ use super::caller::Caller;
 use super::version_id::{self, NULL, Target};
 use crate::error::{cause_of, condition_failed, is_unknown, to_s3};
 use crate::metadata::timestamp;
+use crate::retries::Attempt;
 use crate::{conditions, etag};
 
 const MAX_DELETES: usize = 1000;
@@ -112,6 +114,24 @@ async fn delete_one(
     index: Option<u64>,
     condition: Option<Condition>,
 ) -> S3Result<Option<String>> {
+    let (at, is_conditional) =
+        ((bucket, &*object.key), condition.is_some() || is_described(object));
+    let first_key = |it: &Attempt| key_of_round(it, index, 0);
+    let caller = &caller.writing((Verb::Delete, at), is_conditional, first_key).await?;
+    let deleted = try_delete(caller, (bucket, object), index, condition).await;
+    let head = || async {
+        Target::find(caller, at, object.version_id.as_deref()).await?.head(caller).await
+    };
+    let find = || async { head().await.err().filter(is_absence).map(|_| None) };
+    caller.own_result(deleted, find).await
+}
+
+async fn try_delete(
+    caller: &Caller,
+    (bucket, object): (&str, &ObjectIdentifier),
+    index: Option<u64>,
+    condition: Option<Condition>,
+) -> S3Result<Option<String>> {
     let attempt = &caller.attempt;
     let former = if attempt.is_keyed && index.is_some() { caller.formerly()? } else { None };
     let caller = match &former {
@@ -157,7 +177,7 @@ async fn send_delete(
         let key = match (attempt.is_keyed, index.and(number)) {
             (true, None) => attempt.key(),
             (true, Some(number)) => attempt.key_for(number),
-            (false, _) => key_of_round(caller, index, round),
+            (false, _) => key_of_round(&caller.attempt, index, round),
         };
         let sent = match number {
             Some(id) => remove_version(caller, bucket, (object, id), key, condition).await?,
@@ -172,8 +192,8 @@ async fn send_delete(
     Err(s3_error!(ServiceUnavailable, "The object keeps changing."))
 }
 
-fn key_of_round(caller: &Caller, index: Option<u64>, round: u64) -> Option<Key> {
-    caller.attempt.key_for(index.unwrap_or(0) * ROUNDS + round)
+fn key_of_round(attempt: &Attempt, index: Option<u64>, round: u64) -> Option<Key> {
+    attempt.key_for(index.unwrap_or(0) * ROUNDS + round)
 }
 
 /// What the other attempts at an SDK's call have done.
@@ -190,7 +210,7 @@ async fn bar_other_attempts(
     index: Option<u64>,
 ) -> S3Result<Earlier> {
     for round in 0..ROUNDS {
-        let key = key_of_round(caller, index, round);
+        let key = key_of_round(&caller.attempt, index, round);
         let options = DeleteOptions { key, condition: Some(conditions::NEVER), always_mark: false };
         match caller.client.delete_and_describe(bucket, name, options).await {
             Err(error) if error.kind() == ErrorKind::KeyReused => {}

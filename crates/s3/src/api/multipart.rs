@@ -13,12 +13,17 @@ use super::acl::check_acl;
 use super::arguments::page_size;
 use super::caller::Caller;
 use super::retention;
+use crate::agent::Agent;
 use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, Checksum, checksum_in, with_checksum};
 use crate::detail::Detail;
 use crate::error::to_s3;
+use crate::gathering::Gathering;
 use crate::metadata::{metadata_in, timestamp};
 use crate::{conditions, etag, upload_id};
+
+/// So many fit in a connection's own memory, while it waits for more.
+const PARTS_BEFORE_TURN: usize = 256;
 
 pub(super) async fn create_multipart_upload(
     caller: &Caller,
@@ -34,6 +39,8 @@ pub(super) async fn create_multipart_upload(
     let suffix = upload_id::suffix(condition)?;
     let mut detail = Detail::new(plan.clone(), &[]);
     detail.retain_until_ms = retention.map(|it| it.until_ms);
+    detail.may_cut = Agent::of(&request.headers).marks_changes_of_metadata()
+        && !request.headers.contains_key("x-amz-metadata-directive");
     detail.id_suffix.clone_from(&suffix);
     let tag = Some(detail.into_tag(String::new()));
     let options =
@@ -118,16 +125,10 @@ pub(super) async fn list_parts(
     let ListPartsInput { bucket, key, upload_id, max_parts, part_number_marker, .. } =
         request.input;
     let (upload, limit) = (upload(caller, &bucket, &key, &upload_id)?, page_size(max_parts)?);
-    let (after, mut parts) = (part_number_marker.unwrap_or(0).max(0), Vec::<PartInfo>::new());
-    let page = loop {
-        let from = parts.last().map_or(after as u32, |part| part.number);
-        let page = upload.parts_page(from, (limit - parts.len()) as u32).await;
-        let mut page = page.map_err(to_s3)?;
-        parts.append(&mut page.parts);
-        if !page.more || parts.len() >= limit {
-            break page;
-        }
-    };
+    let after = part_number_marker.unwrap_or(0).max(0);
+    let gathered = gather_parts(caller, &upload, after as u32, limit).await;
+    let (page, _turn) = gathered.map_err(to_s3)?;
+    let parts = &page.parts;
     let describe = |part: &PartInfo| {
         let fields = Part {
             e_tag: Some(ETag::Strong(part_etag(part))),
@@ -154,6 +155,28 @@ pub(super) async fn list_parts(
         parts: Some(parts.iter().map(describe).collect()),
         ..ListPartsOutput::default()
     })
+}
+
+/// One page of up to `limit` parts, and the memory that it takes.
+pub(super) async fn gather_parts<'a>(
+    caller: &'a Caller,
+    upload: &Multipart,
+    after: u32,
+    limit: usize,
+) -> keelhaul_client::Result<(PartPage, Gathering<'a>)> {
+    let (mut parts, mut gathering) = (Vec::<PartInfo>::new(), caller.account.lists.begin(limit));
+    loop {
+        let from = parts.last().map_or(after, |part| part.number);
+        let most = if gathering.has_turn() { limit } else { PARTS_BEFORE_TURN };
+        let mut page = upload.parts_page(from, most.min(limit - parts.len()) as u32).await?;
+        for part in page.parts.drain(..) {
+            gathering.count(&part).await;
+            parts.push(part);
+        }
+        if !page.more || parts.len() >= limit {
+            return Ok((PartPage { parts, ..page }, gathering));
+        }
+    }
 }
 
 pub(super) fn upload(caller: &Caller, bucket: &str, name: &str, id: &str) -> S3Result<Multipart> {

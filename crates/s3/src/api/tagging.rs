@@ -1,6 +1,7 @@
 //! The tags of objects and of buckets.
 
 use keelhaul_client::{CopyOptions, ErrorKind, Metadata, SetOptions};
+use keelhaul_node::token::Verb;
 use prost::Message;
 use s3s::dto::{
     DeleteBucketTaggingInput, DeleteBucketTaggingOutput, DeleteObjectTaggingInput,
@@ -14,6 +15,7 @@ use super::caller::Caller;
 use super::copy::purpose;
 use super::settings::{document, not_set, set_document};
 use super::version_id::{NULL, Target};
+use crate::retries::Attempt;
 use crate::settings::{TAGS, from_xml, to_xml};
 use crate::tags::{ATTRIBUTE, MAX_BUCKET_TAGS, MAX_OBJECT_TAGS, Tags};
 
@@ -54,16 +56,23 @@ async fn tag(
     id: Option<&str>,
     tags: Tags,
 ) -> S3Result<Option<String>> {
-    let tagged = async { set_tags(caller, Target::find(caller, at, id).await?, tags).await };
-    match tagged.await {
+    let caller = &caller.writing((Verb::Write, at), false, Attempt::key).await?;
+    let tagged = async { set_tags(caller, Target::find(caller, at, id).await?, &tags).await };
+    let tagged = match tagged.await {
         Err(error) if id == Some(NULL) => {
             caller.attempt.or_earlier(&caller.client, at, error).await.map(|_| Some(NULL.into()))
         }
         tagged => tagged,
-    }
+    };
+    let find = || async {
+        let target = Target::find(caller, at, id).await.ok()?;
+        let found = target.head(caller).await.ok()?;
+        (Tags::of(found.metadata.as_ref()) == tags).then(|| target.shown(&found))
+    };
+    caller.own_result(tagged, find).await
 }
 
-async fn set_tags(caller: &Caller, target: Target<'_>, tags: Tags) -> S3Result<Option<String>> {
+async fn set_tags(caller: &Caller, target: Target<'_>, tags: &Tags) -> S3Result<Option<String>> {
     let (key, version_id) = (caller.attempt.key(), target.id);
     let mut options = SetOptions { key, version_id, in_place: true, ..SetOptions::default() };
     let stored = tags.stored_in(Metadata::default());

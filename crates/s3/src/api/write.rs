@@ -5,6 +5,7 @@ use std::mem;
 use http::Method;
 use http::header::ETAG;
 use keelhaul_client::{Client, PutOptions};
+use keelhaul_node::token::Verb;
 use s3s::dto::{PutObjectInput, PutObjectOutput};
 use s3s::{S3Request, S3Response, S3Result, s3_error};
 
@@ -19,6 +20,7 @@ use crate::detail::checksum_of;
 use crate::error::to_s3;
 use crate::headers::{self, TAGGING};
 use crate::metadata::metadata_in;
+use crate::retries::Attempt;
 use crate::{conditions, etag};
 
 pub(super) async fn put_object(
@@ -28,8 +30,10 @@ pub(super) async fn put_object(
     let posted = (request.method == Method::POST).then(|| form::admit(&mut request)).transpose()?;
     let input = &request.input;
     let mut metadata = metadata_in(&request, &input.metadata)?;
-    let key = check_acl_unless_replayed(caller, (&input.bucket, &input.key), &request).await?;
-    let retention = retention::asked(caller, (&input.bucket, &input.key), &request).await?;
+    let (at, condition) = ((&*input.bucket, &*input.key), conditions::for_write(&request.headers)?);
+    let caller = &caller.writing((Verb::Write, at), condition.is_some(), Attempt::key).await?;
+    let key = check_acl_unless_replayed(caller, at, &request).await?;
+    let retention = retention::asked(caller, at, &request).await?;
     // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
     let is_untyped = ["", "application/x-www-form-urlencoded"].contains(&&*metadata.content_type);
     let by_prefix_url = request.extensions.remove::<ByPrefixUrl>();
@@ -44,7 +48,6 @@ pub(super) async fn put_object(
     let mut body =
         Body::received(&request, content, claims)?.by_url(by_prefix_url, &request.input.key);
     let PutObjectInput { bucket, key: name, .. } = request.input;
-    let condition = conditions::for_write(&request.headers)?;
     if let Some(mut overwrite) = body.url.as_mut().and_then(|it| it.overwrite.take()) {
         overwrite.is_never_refused = condition.is_some() || caller.attempt.may_be_repeat;
         body.order = Order::Waiting(overwrite);
@@ -56,16 +59,33 @@ pub(super) async fn put_object(
         _ => None,
     };
     let key = key.or_else(|| own_key.clone());
-    let options = PutOptions { key, condition, metadata, live, retention, ..Default::default() };
+    let options = PutOptions {
+        key,
+        condition,
+        metadata: metadata.clone(),
+        live,
+        retention,
+        ..Default::default()
+    };
     let result = caller.client.put_and_describe((&bucket, &name), &mut body, options).await;
     match (mem::replace(&mut body.order, Order::Any), &result, own_key) {
         (Order::Next(permit), Ok(_), _) => permit.committed(),
         (Order::Next(permit), Err(error), Some(key)) if error.is_outcome_unknown() => {
-            tokio::spawn(permit.settle(Client::clone(&caller.client), (bucket, name), key));
+            tokio::spawn(permit.settle(
+                Client::clone(&caller.client),
+                (bucket.clone(), name.clone()),
+                key,
+            ));
         }
         _ => {}
     }
-    let written = result.map_err(|error| body.blame(error))?;
+    let etag = body.is_whole().then(|| body.etag());
+    let find = || async {
+        let found = caller.client.head(&bucket, &name, None).await.ok()?;
+        let has_metadata = found.metadata.clone().unwrap_or_default() == metadata;
+        (has_metadata && etag.as_deref() == Some(&*found.etag())).then_some(found)
+    };
+    let written = caller.own_result(result.map_err(|error| body.blame(error)), find).await?;
 
     // A repeat may have named another checksum than the one that the object was given.
     let (e_tag, checksum) = (etag::of(&written), Some(checksum_of(&written)));

@@ -1,0 +1,153 @@
+//! Tells a retry by AWS's SDK for C++ from a new call, though forked processes send the same ids.
+//!
+//! The first call with an id, for a name, uses that id as its key. A later request with it is one of:
+//!
+//! - A new call, which is applied with no key. It says `attempt=1`, and cannot have been sent before.
+//! - *Ambiguous*: a repeat of that first call, or of another that has yet to take effect. It changes
+//!   nothing, and succeeds only if the object is already as it asks.
+//!
+//! `attempt=1` alone proves little. libcurl sends the very same bytes again if a connection that it
+//! has used before dies, and a first attempt may arrive after its retry. So each request leaves a
+//! *mark*: the receipt of a write whose condition is false.
+
+use bytes::Bytes;
+use http::{Request, Version};
+use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, Key, PutOptions};
+use keelhaul_node::token::Verb;
+use md5::{Digest, Md5};
+use s3s::{S3Error, S3Result, s3_error};
+
+use crate::agent::is_direct;
+use crate::conditions::NEVER;
+use crate::error::to_s3;
+use crate::headers;
+use crate::unsupported::begins_as;
+
+/// Stands for the connection that brought a request. libcurl's two sendings never have the same.
+#[derive(Clone, Copy)]
+pub(crate) struct Carrier(u64);
+
+impl Carrier {
+    /// Any that has brought no earlier request.
+    pub(crate) const FRESH: Self = Self(0);
+
+    pub(crate) fn unique() -> Self {
+        Self(rand::random())
+    }
+
+    /// A condition that is false, and is no other carrier's.
+    fn condition(self) -> Condition {
+        Condition::Version(self.0 | 1 << 63)
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct SharedId {
+    /// Of the id, and of all that the request's head asks for.
+    digest: [u8; 16],
+    signed_at: String,
+    carrier: Carrier,
+}
+
+/// What a request is, among those with its id.
+#[derive(PartialEq)]
+pub(crate) enum Standing {
+    /// None has taken effect yet.
+    First {
+        may_be_repeat: bool,
+    },
+    NewCall,
+    Ambiguous,
+}
+
+impl SharedId {
+    pub(crate) fn of<B>(request: &Request<B>, call: &str) -> Self {
+        let (headers, query) = (request.headers(), request.uri().query().unwrap_or_default());
+        let asks = |name: &str| {
+            begins_as(name, &["content-md5", "content-type", "x-amz-"])
+                && !["x-amz-date", "x-amz-security-token"].contains(&name)
+        };
+        let asked = headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
+        let asked = asked.filter(|it| asks(it.0));
+        let mut lines = Vec::from_iter(asked.map(|it| [it.0.as_bytes(), it.1].join(&b':')));
+        lines.sort();
+        let digest = Md5::new_with_prefix(format!("{call} {} {query}\n", request.method()));
+        let is_own = is_direct(headers) && request.version() == Version::HTTP_11;
+        let carrier = request.extensions().get().copied().filter(|_| is_own);
+        Self {
+            digest: digest.chain_update(lines.join(&b'\n')).finalize().into(),
+            signed_at: headers::text(headers, "x-amz-date").unwrap_or_default(),
+            carrier: carrier.unwrap_or_else(Carrier::unique),
+        }
+    }
+
+    pub(crate) fn bytes(&self) -> Bytes {
+        Bytes::copy_from_slice(&self.digest)
+    }
+
+    /// Leaves this request's mark. `key` is the one that its write has if it is the first.
+    pub(crate) async fn standing(
+        &self,
+        receipts: Receipts<'_>,
+        key: Key,
+        is_retry: bool,
+    ) -> S3Result<Standing> {
+        let mark = |name: &str| {
+            Key::new([&self.digest, &Md5::digest(name)[..]].concat()).passing().unused()
+        };
+        // This comes first. Whichever request has used the key has then left its mark already.
+        let is_used = receipts.has(key).await?;
+        let may_be_repeat = if is_retry {
+            receipts.differs(mark("retry"), Carrier::FRESH.condition()).await?;
+            true
+        } else {
+            receipts.differs(mark(&self.signed_at), self.carrier.condition()).await?
+                || is_used && receipts.has(mark("retry")).await?
+        };
+        Ok(match (is_used, may_be_repeat) {
+            (false, _) => Standing::First { may_be_repeat },
+            (true, false) => Standing::NewCall,
+            (true, true) => Standing::Ambiguous,
+        })
+    }
+}
+
+/// Those of one name, as a caller with this verb can reach them.
+#[derive(Clone, Copy)]
+pub(crate) struct Receipts<'a> {
+    pub(crate) client: &'a Client,
+    pub(crate) at: (&'a str, &'a str),
+    pub(crate) verb: Verb,
+}
+
+impl Receipts<'_> {
+    async fn has(self, key: Key) -> S3Result<bool> {
+        self.differs(key.unused().only_to_replay(), NEVER).await
+    }
+
+    /// Makes a write whose `condition` is false, and says whether another request has had its key.
+    async fn differs(self, key: Key, condition: Condition) -> S3Result<bool> {
+        let (Self { client, at: (bucket, name), verb }, key, condition) =
+            (self, Some(key), Some(condition));
+        let refusal = if verb == Verb::Delete {
+            let options = DeleteOptions { key, condition, ..DeleteOptions::default() };
+            client.delete(bucket, name, options).await.err()
+        } else {
+            let options = PutOptions { key, condition, ..PutOptions::default() };
+            client.put(bucket, name, Bytes::new(), options).await.err()
+        };
+        refusal.map_or(Ok(false), |error| match error.cause_kind() {
+            ErrorKind::KeyReused => Ok(true),
+            ErrorKind::ConditionFailed | ErrorKind::BucketNotFound => Ok(false),
+            _ => Err(to_s3(error)),
+        })
+    }
+}
+
+pub(crate) fn ambiguous() -> S3Error {
+    s3_error!(
+        InternalError,
+        "The outcome is unknown: a write with this invocation id was saved earlier, and the object is \
+         not as this one asks. It is not applied, since it may be that write's retry."
+    )
+}

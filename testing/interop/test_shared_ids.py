@@ -1,0 +1,87 @@
+"""The requests of AWS's SDK for C++, whose forked users all send the same invocation ids."""
+
+import http.client
+import time
+import urllib.parse
+from contextlib import closing
+
+from .harness import RawCase, fetch
+
+
+class SharedIds(RawCase):
+    def writes(self):
+        self.put("source", b"first")
+        tags = b"<Tagging><TagSet><Tag><Key>k</Key><Value>v</Value></Tag></TagSet></Tagging>"
+        for write in [
+            ("PUT", "/a", b"first", {}),
+            ("PUT", "/a", b"", {"x-amz-copy-source": f"{self.bucket}/source"}),
+            ("PUT", "/a?tagging", tags, {}),
+            ("DELETE", "/a", b"", {}),
+            ("POST", "?delete", b"<Delete><Object><Key>a</Key></Object></Delete>", {}),
+        ]:
+            self.put("a", b"old")
+            yield write
+
+    def request(self, write, attempt):
+        method, target, body, headers = write
+        marks = {"amz-sdk-invocation-id": "inherited", "amz-sdk-request": f"attempt={attempt}"}
+        signed = self.sign(method, target, headers | marks | {"User-Agent": "aws-sdk-cpp/1.11.920"})
+        return method, signed.url, body, dict(signed.headers)
+
+    def succeeds(self, request):
+        status, xml = fetch(*request)
+        if status < 300 and b"<Error>" not in xml:
+            return True
+        self.assertIn(b"The outcome is unknown", xml)
+        return False
+
+    def used_connection(self):
+        address = urllib.parse.urlsplit(self.front.endpoint).netloc
+        connection = self.enterContext(closing(http.client.HTTPConnection(address)))
+        self.send_on(connection, ("GET", "/", b"", {}))
+        return connection
+
+    def send_on(self, connection, request):
+        method, url, body, headers = request
+        connection.request(method, url.removeprefix(self.front.endpoint), body, headers)
+        connection.getresponse().read()
+
+    def is_untouched(self):
+        is_tagged = b"<Tag>" in self.signed("GET", "/a?tagging")[1]
+        return not is_tagged and self.signed("GET", "/a")[1] == b"newer"
+
+    def assert_takes_effect_once(self, again):
+        self.assertTrue(self.succeeds(again))
+        self.put("a", b"newer")
+        self.assertFalse(self.succeeds(again))
+        self.assertTrue(self.is_untouched())
+
+    def test_p3_a_a_retry_does_not_undo_a_newer_write(self):
+        for write in self.writes():
+            with self.subTest(write):
+                self.assertTrue(self.succeeds(self.request(write, 1)))
+                self.assert_takes_effect_once(self.request(write, 2))
+
+    def test_p3_a_nor_does_a_first_attempt_that_comes_after_its_retry(self):
+        for write in self.writes():
+            with self.subTest(write):
+                self.assertTrue(self.succeeds(self.request(write, 2)))
+                self.assert_takes_effect_once(self.request(write, 1))
+
+    def test_p3_a_nor_does_what_libcurl_sends_again_when_a_used_connection_dies(self):
+        for write in self.writes():
+            with self.subTest(write):
+                request = self.request(write, 1)
+                self.send_on(self.used_connection(), request)
+                self.assert_takes_effect_once(request)
+
+    def test_p1_the_same_call_by_another_worker_is_applied(self):
+        inherited = self.used_connection()
+        for connection in inherited, self.used_connection():
+            for write in self.writes():
+                for _ in range(2):
+                    self.put("a", b"newer")
+                    self.send_on(connection, self.request(write, 1))
+                    self.assertFalse(self.is_untouched(), write)
+            # The next signatures have another date.
+            time.sleep(1)
