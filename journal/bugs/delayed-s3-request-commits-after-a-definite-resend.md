@@ -27,7 +27,7 @@ The libraries' keys know when their calls began, and still work once the bucket 
 Each refusal is a row in the root for that day. If a bucket is made within a day of a refusal for its name, each keyed or SDK's write to it reads the root until that
 day is over. A request that is held up for longer than a day counts as new; only a presigned one is still accepted then.
 
-**What is left.** A repeat still gets 500 where no write has reached the cluster: a change of settings, a URL for a prefix, `public-read`, `AES256` or the version `null`.
+**What is left.** A repeat still gets 500 if it changes settings, names the version `null`, or removes a version on a condition.
 
 **Tests.** `test_p2_e_a_missing_bucket_is_the_result_of_every_attempt` in `testing/interop/test_sdk_retries.py`, and
 `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect` in `test_repeats.py`.

@@ -6,7 +6,7 @@
 **Cause.** A regression from [the fix of the SDKs' retries](sdk-retry-is-applied-twice.md). AWS's SDK for C++ draws
 `amz-sdk-invocation-id` from a generator that a fork copies, so the id does not name one call.
 
-**Fix.** The front takes no id from that SDK.
+**Fix.** The front then took no id from that SDK.
 
 **What was rejected.** To apply every `attempt=1` anew would let a delayed first attempt undo a newer write, for all SDKs. To do so
 only over another first attempt's receipt still drops a worker's write whose first attempt met a closed connection: its second has the

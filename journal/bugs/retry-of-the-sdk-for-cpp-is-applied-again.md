@@ -12,13 +12,14 @@ call in the same second. To apply such a request can undo a write, and to replay
 **Fix.** `crates/s3/src/shared_id.rs` does neither. The first call with an id, for a name and a request's head, uses it as its key. Each request leaves a receipt that
 records its date and connection, or that it is a retry. A later one that is surely a new call is applied. Any other changes nothing, and succeeds only if the object is
 already as it asks. Otherwise its outcome is unknown. So is a retry's failed condition, or its finding that its bucket exists.
+A conditional write gets no key, or two workers that raced for a lock could both be told that they have it. It uses its id up, as a change of a bucket does, so its retry is always unknown.
 
 **What was rejected.** `Connection: close` on every answer would stop libcurl's resends, at a handshake for each read, and not behind a proxy.
 
 **Cost.** Each put, copy, tagging or delete by that SDK takes one more lookup and one more commit, which an access log shows as refused writes. Parts take none.
 Its retry after a newer write gets 500, and not its first answer. So can a forked worker, with no fault, if another has sent the same head for the same name in the same second.
 
-**What is left.** Conditional writes get no key, or two workers that raced for a lock could both be told that they have it. Nor do changes of a bucket. A proxy that does not
+**What is left.** Receipts are kept under a name in a bucket. So a bucket's creation leaves none, and nor does a change by a token that may neither write nor delete. A proxy that does not
 show itself hides which connections are new.
 
 **Tests.** `testing/interop/test_shared_ids.py`.

@@ -52,6 +52,21 @@ class Use(PrefixCase):
             self.put("a", b"x")
             self.assertEqual(fetch("GET", url), (200, b"x"))
 
+    def test_p2_e_a_missing_bucket_is_the_result_of_a_key(self):
+        self.bucket += "-later"
+        url = self.prefix_url("", "PUT,DELETE") + "a"
+
+        def assert_refused():
+            for method in "PUT", "DELETE":
+                answer = fetch(method, url, b"", {"Idempotency-Key": method})
+                self.assert_error(answer, 404, "NoSuchBucket")
+
+        assert_refused()
+        self.s3.create_bucket(Bucket=self.bucket)
+        self.put("a", b"newer")
+        assert_refused()
+        self.assert_holds("a", b"newer")
+
     def test_cp_and_sync_take_content_types_from_names(self):
         types = {
             "a.m3u8": "application/vnd.apple.mpegurl",

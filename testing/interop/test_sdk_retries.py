@@ -160,6 +160,7 @@ class SdkRetries(RawCase):
         many = b"<Delete><Object><Key>a</Key></Object></Delete>"
         requests = [
             ("PUT", "/a", b"x", {}),
+            ("PUT", "/a", b"x", {"x-amz-acl": "public-read"}),
             ("PUT", "/copy", b"", {"x-amz-copy-source": f"{self.bucket}/a"}),
             ("DELETE", "/a", b"", {}),
             ("DELETE", "/a?tagging", b"", {}),
@@ -178,7 +179,9 @@ class SdkRetries(RawCase):
         # A change of settings has no key that could keep its refusal.
         for number, status in (1, 404), (2, 500):
             self.assertEqual(self.signed("DELETE", "?cors", b"", attempt(number, "c"))[0], status)
-        self.s3.create_bucket(Bucket=self.bucket)
+        encrypted = attempt(2, "e") | {"x-amz-server-side-encryption": "AES256"}
+        self.assert_error(self.signed("PUT", "/a", b"x", encrypted), 404, "NoSuchBucket")
+        self.s3.create_bucket(Bucket=self.bucket, ACL="public-read")
         self.put("a", b"newer")
         assert_refused(1)
         self.assertEqual(self.names(), ["a"])

@@ -75,6 +75,30 @@ class SharedIds(RawCase):
                 self.send_on(self.used_connection(), request)
                 self.assert_takes_effect_once(request)
 
+    def test_p3_a_the_retry_of_a_conditional_write_is_neither_applied_nor_called_a_failure(self):
+        write = "PUT", "/a", b"lock", {"If-None-Match": "*"}
+        self.assertTrue(self.succeeds(self.request(write, 1)))
+        self.assertEqual(fetch(*self.request(write, 1))[0], 412)
+        self.assertFalse(self.succeeds(self.request(write, 2)))
+        self.s3.delete_object(**self.at("a"))
+        self.assertFalse(self.succeeds(self.request(write, 2)))
+        self.assertEqual(self.names(), [])
+
+    def test_p3_a_a_retry_does_not_undo_a_newer_change_of_its_bucket(self):
+        publish, delete = (
+            ("PUT", "?acl", b"", {"x-amz-acl": "public-read"}),
+            ("DELETE", "", b"", {}),
+        )
+        for _ in range(2):
+            self.assertTrue(self.succeeds(self.request(publish, 1)))
+            self.assertIn(b"AllUsers", self.signed("GET", "?acl")[1])
+            self.s3.put_bucket_acl(Bucket=self.bucket, ACL="private")
+        self.assertTrue(self.succeeds(self.request(delete, 1)))
+        self.s3.create_bucket(Bucket=self.bucket)
+        for write in publish, delete:
+            self.assertFalse(self.succeeds(self.request(write, 2)))
+        self.assertEqual(len(self.s3.get_bucket_acl(Bucket=self.bucket)["Grants"]), 1)
+
     def test_p1_the_same_call_by_another_worker_is_applied(self):
         inherited = self.used_connection()
         for connection in inherited, self.used_connection():

@@ -11,6 +11,7 @@ use futures::{StreamExt, TryFutureExt};
 use http::header::{AUTHORIZATION, HOST};
 use http::{Extensions, Method, Request, StatusCode, Uri, Version};
 use keelhaul_model::etag_digest;
+use keelhaul_node::token::Verb;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::dto::{ListObjectsInput, ListObjectsV2Input, PostObjectInput};
@@ -148,7 +149,10 @@ impl Access {
         let overwrite = arrival.map(|it| self.overwrites.begin(url.id(), url.ordinary_path(), *it));
         let admitted =
             ByPrefixUrl { accounts: self.accounts.clone(), account, url: url.clone(), overwrite };
-        admitted.check_in_force().await.map_err(|error| attempt.judge(error))?;
+        if let Err(error) = admitted.check_in_force().await {
+            let verb = if request.method() == Method::DELETE { Verb::Delete } else { Verb::Write };
+            return Err(admitted.account.settle(attempt, (verb, url.object()), error).await);
+        }
         let query = request.uri().query().map(|it| format!("?{it}")).unwrap_or_default();
         let uri = Uri::try_from(url.ordinary_path() + &query);
         *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI))?;
@@ -258,13 +262,13 @@ impl S3Access for Access {
         let attempt: Attempt =
             request.extensions_mut().get().cloned().ok_or_else(|| s3_error!(InternalError))?;
         unsupported::check(request.s3_op().name(), request.method(), &head.headers, &head.uri)?;
-        if encryption::is_asked(&head.headers, &head.uri) {
-            Box::pin(encryption::expect(
-                &account,
-                request.s3_path().get_bucket_name().unwrap_or_default(),
-            ))
-            .await
-            .map_err(|error| attempt.judge(error))?;
+        let (bucket, name) =
+            (request.s3_path().get_bucket_name(), request.s3_path().get_object_key());
+        let at = (bucket.unwrap_or_default(), name.unwrap_or_default());
+        if encryption::is_asked(&head.headers, &head.uri)
+            && let Err(error) = Box::pin(encryption::expect(&account, at.0)).await
+        {
+            return Err(account.settle(&attempt, (Verb::Write, at), error).await);
         }
         if let S3Path::Object { bucket, key } = request.s3_path()
             && attempt.is_keyed
@@ -281,6 +285,10 @@ impl S3Access for Access {
             && let Some(activity) = request.extensions_mut().get::<Arc<Activity>>()
         {
             activity.tie_to_client();
+        }
+        if changes_settings(request) || request.s3_op().name() == "DeleteBucket" {
+            let bucket = request.s3_path().get_bucket_name().unwrap_or_default();
+            Box::pin(account.claim_change(&attempt, bucket)).await?;
         }
         if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
             keep_alive.note_operation(request, &head.headers, &account, &attempt);

@@ -10,7 +10,7 @@ use keelhaul_client::{Budget, Client, ErrorKind, Proxied};
 use keelhaul_model::limits::is_bucket_name;
 use keelhaul_node::token::{Claims, Verb};
 use parking_lot::{Mutex, RwLock};
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 use tokio::sync::Semaphore;
 
 use crate::clients::{ClientLease, Clients, Common};
@@ -18,6 +18,7 @@ use crate::error::to_s3;
 use crate::gathering::Room;
 use crate::hashing::Hashers;
 use crate::keys::AccessKey;
+use crate::receipts::Receipts;
 use crate::retries::Attempt;
 use crate::settings::{Settings, SettingsCache};
 use crate::setup_error::Error;
@@ -199,6 +200,33 @@ impl Account {
             return by_name.clone();
         }
         self
+    }
+
+    /// Fails if a change of `bucket` has a shared id, and may be a repeat. Its marks are under a name
+    /// in that bucket, so this cannot tell for a token that may neither delete nor write there.
+    pub(crate) async fn claim_change(&self, attempt: &Attempt, bucket: &str) -> S3Result<()> {
+        let at = (bucket, "?settings");
+        let is_granted = |verb: &Verb| self.require(&[*verb], bucket, at.1).is_ok();
+        if let Some((shared, key)) = attempt.shared.as_ref().zip(attempt.adopt().key())
+            && let Some(verb) = [Verb::Delete, Verb::Write].into_iter().find(is_granted)
+        {
+            let client = &self.clients.lease().map_err(to_s3)?;
+            shared.claim(Receipts { client, at, verb }, key, attempt.may_be_repeat).await?;
+        }
+        Ok(())
+    }
+
+    /// See [`Attempt::settle`].
+    pub(crate) async fn settle(
+        &self,
+        attempt: &Attempt,
+        (verb, at): (Verb, (&str, &str)),
+        error: S3Error,
+    ) -> S3Error {
+        match self.clients.lease() {
+            Ok(client) => attempt.settle(Receipts { client: &client, at, verb }, error).await,
+            Err(error) => to_s3(error),
+        }
     }
 
     pub(crate) fn is_anonymous(&self) -> bool {

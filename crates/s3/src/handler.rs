@@ -49,7 +49,8 @@ pub(crate) struct Handler {
 
 impl Handler {
     pub(crate) fn new(accounts: Arc<Accounts>, metrics: Metrics, config: &Config) -> Self {
-        let places = Places::new(config.max_clients, accounts.clone());
+        let counted = accounts.clone();
+        let places = Places::new(config.max_clients, move || counted.count());
         let (access, domain) = (Access::new(accounts), Domain::new(&config.domain));
         let mut limits = S3Config::default();
         limits.xml_max_body_size = MAX_DOCUMENT_BYTES;

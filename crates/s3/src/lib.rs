@@ -52,6 +52,7 @@ mod policy;
 mod prefix_url;
 mod presign;
 mod query;
+mod receipts;
 mod resign;
 mod retries;
 mod server;

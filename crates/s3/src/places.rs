@@ -11,8 +11,6 @@ use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
 use tokio::sync::Notify;
 
-use crate::accounts::Accounts;
-
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Holder {
     Key(String),
@@ -31,7 +29,8 @@ impl Holder {
 
 /// Who holds a front's places.
 pub(crate) struct Places {
-    accounts: Arc<Accounts>,
+    /// How many access keys there are now.
+    keys: Box<dyn Fn() -> usize + Send + Sync>,
     tally: Mutex<Tally>,
 }
 
@@ -49,8 +48,11 @@ pub(crate) struct Place {
 }
 
 impl Places {
-    pub(crate) fn new(count: u32, accounts: Arc<Accounts>) -> Arc<Self> {
-        Arc::new(Self { accounts, tally: Mutex::new(Tally { free: count, held: HashMap::new() }) })
+    pub(crate) fn new(count: u32, keys: impl Fn() -> usize + Send + Sync + 'static) -> Arc<Self> {
+        Arc::new(Self {
+            keys: Box::new(keys),
+            tally: Mutex::new(Tally { free: count, held: HashMap::new() }),
+        })
     }
 
     pub(crate) fn enter(self: &Arc<Self>, permit: Permit) -> Arc<Place> {
@@ -85,7 +87,7 @@ impl Place {
         }
         let key = Holder::Key(access_key.to_owned());
         let holders = Vec::from_iter(url.map(Holder::Url).into_iter().chain([key]));
-        let has_other_keys = self.places.accounts.count() > 1;
+        let has_other_keys = (self.places.keys)() > 1;
         let Tally { free, held } = &mut *self.places.tally.lock();
         let has_share = |it: &Holder| {
             (has_other_keys || matches!(it, Holder::Url(_)))

@@ -172,7 +172,12 @@ impl PrefixUrl {
     }
 
     pub(crate) fn bucket(&self) -> &str {
-        self.target.split('/').next().unwrap_or_default()
+        self.object().0
+    }
+
+    /// Its bucket and its name.
+    pub(crate) fn object(&self) -> (&str, &str) {
+        self.target.split_once('/').unwrap_or((&self.target, ""))
     }
 
     /// The path of an ordinary request for the same object. It is made from the decoded name, so

@@ -6,13 +6,15 @@
 use bytes::Bytes;
 use http::Request;
 use keelhaul_client::{Client, CompleteOptions, Error, ErrorKind, Key, MultipartId, ObjectInfo};
+use keelhaul_node::token::Verb;
 use md5::{Digest, Md5};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 
 use crate::agent::Agent;
-use crate::error::{cause_of, is_unknown};
+use crate::error::{cause_of, is_unknown, to_s3};
 use crate::headers;
 use crate::query::parameters;
+use crate::receipts::Receipts;
 use crate::shared_id::{SharedId, ambiguous};
 
 /// What a request says of the write that it is an attempt at.
@@ -122,6 +124,20 @@ impl Attempt {
             _ => !self.is_keyed && cause.is_some_and(|it| it.kind() == ErrorKind::KeyReused),
         };
         if may_differ { self.unless_resent(error) } else { error }
+    }
+
+    /// The same for a refusal that the front has decided by a bucket's settings. If it has found no
+    /// bucket, the cluster is first asked to keep that as the key's result.
+    pub(crate) async fn settle(&self, receipts: Receipts<'_>, error: S3Error) -> S3Error {
+        // An SDK's delete has other keys.
+        let is_usable = self.is_keyed || self.may_be_repeat && receipts.verb != Verb::Delete;
+        if *error.code() == S3ErrorCode::NoSuchBucket
+            && let Some(key) = self.key().filter(|_| is_usable)
+            && let Some(kept) = Box::pin(receipts.keep_refusal(key)).await
+        {
+            return to_s3(kept);
+        }
+        self.judge(error)
     }
 
     /// What an earlier attempt at an SDK's call has saved, in place of the `refusal` of this one. They

@@ -12,16 +12,13 @@
 
 use bytes::Bytes;
 use http::{Request, Version};
-use keelhaul_client::{Client, Condition, DeleteOptions, ErrorKind, Key, PutOptions};
-use keelhaul_node::token::Verb;
+use keelhaul_client::{Condition, Key};
 use md5::{Digest, Md5};
 use s3s::{S3Error, S3Result, s3_error};
 
 use crate::agent::is_direct;
-use crate::conditions::NEVER;
-use crate::error::to_s3;
 use crate::headers;
-use crate::unsupported::begins_as;
+use crate::receipts::Receipts;
 
 /// Stands for the connection that brought a request. libcurl's two sendings never have the same.
 #[derive(Clone, Copy)]
@@ -64,7 +61,7 @@ impl SharedId {
     pub(crate) fn of<B>(request: &Request<B>, call: &str) -> Self {
         let (headers, query) = (request.headers(), request.uri().query().unwrap_or_default());
         let asks = |name: &str| {
-            begins_as(name, &["content-md5", "content-type", "x-amz-"])
+            ["content-md5", "content-type", "x-amz-"].iter().any(|it| name.starts_with(it))
                 && !["x-amz-date", "x-amz-security-token"].contains(&name)
         };
         let asked = headers.iter().map(|(name, value)| (name.as_str(), value.as_bytes()));
@@ -110,44 +107,30 @@ impl SharedId {
             (true, true) => Standing::Ambiguous,
         })
     }
-}
 
-/// Those of one name, as a caller with this verb can reach them.
-#[derive(Clone, Copy)]
-pub(crate) struct Receipts<'a> {
-    pub(crate) client: &'a Client,
-    pub(crate) at: (&'a str, &'a str),
-    pub(crate) verb: Verb,
-}
-
-impl Receipts<'_> {
-    async fn has(self, key: Key) -> S3Result<bool> {
-        self.differs(key.unused().only_to_replay(), NEVER).await
-    }
-
-    /// Makes a write whose `condition` is false, and says whether another request has had its key.
-    async fn differs(self, key: Key, condition: Condition) -> S3Result<bool> {
-        let (Self { client, at: (bucket, name), verb }, key, condition) =
-            (self, Some(key), Some(condition));
-        let refusal = if verb == Verb::Delete {
-            let options = DeleteOptions { key, condition, ..DeleteOptions::default() };
-            client.delete(bucket, name, options).await.err()
-        } else {
-            let options = PutOptions { key, condition, ..PutOptions::default() };
-            client.put(bucket, name, Bytes::new(), options).await.err()
+    /// For a write that is to have no key. This uses `key` up in its place, and fails if it is ambiguous.
+    pub(crate) async fn claim(
+        &self,
+        receipts: Receipts<'_>,
+        key: Key,
+        is_retry: bool,
+    ) -> S3Result<()> {
+        let standing = || self.standing(receipts, key.clone(), is_retry);
+        let may_go_on = match standing().await? {
+            Standing::First { .. } => {
+                !receipts.differs(key.clone().unused(), Carrier::unique().condition()).await?
+                    || standing().await? == Standing::NewCall
+            }
+            other => other == Standing::NewCall,
         };
-        refusal.map_or(Ok(false), |error| match error.cause_kind() {
-            ErrorKind::KeyReused => Ok(true),
-            ErrorKind::ConditionFailed | ErrorKind::BucketNotFound => Ok(false),
-            _ => Err(to_s3(error)),
-        })
+        may_go_on.then_some(()).ok_or_else(ambiguous)
     }
 }
 
 pub(crate) fn ambiguous() -> S3Error {
     s3_error!(
         InternalError,
-        "The outcome is unknown: a write with this invocation id was saved earlier, and the object is \
-         not as this one asks. It is not applied, since it may be that write's retry."
+        "The outcome is unknown: an earlier write has had this invocation id. This one is not applied, \
+         since it may be its retry, and could undo a newer write."
     )
 }

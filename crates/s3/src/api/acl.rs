@@ -2,6 +2,7 @@
 
 use http::StatusCode;
 use keelhaul_client::Key;
+use keelhaul_node::token::Verb;
 use s3s::dto::{
     AccessControlPolicy, GetBucketAclInput, GetBucketAclOutput, GetObjectAclInput,
     GetObjectAclOutput, Grant, Grantee, Permission, PutBucketAclInput, PutBucketAclOutput,
@@ -73,6 +74,9 @@ pub(super) async fn check_acl<T>(
     match expect(caller, (bucket, name), &acl).await {
         Ok(()) => Ok(()),
         Err(error) if acl != PUBLIC_READ && *error.code() == S3ErrorCode::NoSuchBucket => Ok(()),
+        Err(error) if *error.code() == S3ErrorCode::NoSuchBucket => {
+            Err(caller.account.settle(&caller.attempt, (Verb::Write, (bucket, name)), error).await)
+        }
         Err(error) => Err(caller.attempt.unless_resent(error)),
     }
 }

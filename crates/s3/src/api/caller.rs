@@ -12,9 +12,10 @@ use crate::access_log::Sender;
 use crate::accounts::Account;
 use crate::clients::ClientLease;
 use crate::head::Head;
+use crate::receipts::Receipts;
 use crate::retries::Attempt;
 use crate::settings::Settings;
-use crate::shared_id::{Receipts, Standing, ambiguous};
+use crate::shared_id::{Standing, ambiguous};
 
 /// Who has sent a request.
 #[derive(Clone)]
@@ -68,9 +69,13 @@ impl Caller {
         key: impl FnOnce(&Attempt) -> Option<Key>,
     ) -> S3Result<Self> {
         let adopted = self.attempt.adopt();
-        let shared = self.attempt.shared.as_ref().filter(|_| !is_conditional);
+        let shared = self.attempt.shared.as_ref();
         let Some((shared, key)) = shared.zip(key(&adopted)) else { return Ok(self.clone()) };
         let receipts = Receipts { client: &self.client, at, verb };
+        if is_conditional {
+            Box::pin(shared.claim(receipts, key, adopted.may_be_repeat)).await?;
+            return Ok(self.clone());
+        }
         let standing = Box::pin(shared.standing(receipts, key, adopted.may_be_repeat)).await?;
         let mut attempt =
             if standing == Standing::NewCall { self.attempt.clone() } else { adopted };
