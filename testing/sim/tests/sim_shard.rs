@@ -46,7 +46,8 @@ fn a_seed_always_gives_the_same_history() {
 fn a_shard_on_old_disks_has_every_confirmed_write_or_serves_nobody() {
     let mut events = BTreeSet::new();
     for_each_seed(
-        0..400,
+        // 400 of these have no neighbours, which would cover for the witnesses.
+        0..533,
         2,
         |seed| proof::run(seed, false),
         |seed, report| {

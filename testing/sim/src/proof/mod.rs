@@ -7,7 +7,9 @@
 //! - `scenario` is the course of a history: one disaster after another.
 //! - `world` carries messages and calls, and judges the answers.
 //! - `process` runs a member, and can bring it back with its memory.
+//! - `lost_marks` knows which stops an earlier rollback excuses.
 
+mod lost_marks;
 mod process;
 mod scenario;
 mod world;

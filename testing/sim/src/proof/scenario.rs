@@ -46,13 +46,18 @@ struct Copies {
     confirmed: usize,
 }
 
+fn require_open(standing: &Standing, when: &str) -> Verdict {
+    let is_open = standing.phase() == Phase::Open;
+    is_open.then_some(()).ok_or((Check::FalseStop, format!("{when}: {}", standing.problem)))
+}
+
 impl World {
     pub(super) fn play(&mut self) -> Verdict {
         self.order_list();
         self.start_all_but(&Nodes::new());
         self.require_service("at first")?;
         for _ in 0..ROUNDS {
-            if self.members.len() > 1 && !self.has_unheard_marks && self.rng.chance(0.2) {
+            if self.members.len() > 1 && self.rng.chance(0.2) {
                 self.fail_over()?;
             }
             if self.members.len() > 1 && self.rng.chance(0.05) {
@@ -194,7 +199,9 @@ impl World {
         self.has_opened = false;
         self.endure(disaster, leader, &behind, &silent)?;
         let serves = self.resolve(disaster, has_lost_writes, latest)?;
-        self.has_unheard_marks |= changes_list && disaster != PowerCut;
+        if serves && changes_list && disaster != PowerCut {
+            self.note_lost_marks(&listed - &self.listed());
+        }
         Ok(serves)
     }
 
@@ -218,7 +225,7 @@ impl World {
             return Ok(true);
         }
         self.events.insert("a shard stopped");
-        if self.has_unheard_marks {
+        if self.is_stopped_by_lost_mark(&standing) {
             return Ok(false);
         } else if disaster == PowerCut {
             return Err((Check::FalseStop, format!("after a power cut: {}", standing.problem)));
@@ -231,7 +238,10 @@ impl World {
         self.events.insert("the latest disks were put back");
         latest.into_iter().enumerate().for_each(|(seat, disk)| self.put_in(seat, disk));
         self.start_all_but(&Nodes::new());
-        self.require_service("on its latest disks").map(|()| true)
+        match self.await_outcome()? {
+            standing if self.is_stopped_by_lost_mark(&standing) => Ok(false),
+            standing => require_open(&standing, "on its latest disks").map(|()| true),
+        }
     }
 
     fn strike(
@@ -342,10 +352,7 @@ impl World {
     }
 
     fn require_service(&mut self, when: &str) -> Verdict {
-        match self.await_outcome()? {
-            standing if standing.phase() == Phase::Open => Ok(()),
-            standing => Err((Check::FalseStop, format!("{when}: {}", standing.problem))),
-        }
+        require_open(&self.await_outcome()?, when)
     }
 
     fn check_loss_is_reported(&mut self, standing: &Standing) -> Verdict {

@@ -9,6 +9,7 @@ use keelhaul_model::ShardId;
 use keelhaul_model::note::{Author, KeptNote, Notebook, Order, Standing, Witness, WitnessList};
 use keelhaul_shard::member::{Action, Heard, MemberId, Settings, Step, Store};
 
+use super::lost_marks::LostMark;
 use super::process::{self, Input, Process, Request};
 use super::{Check, Verdict};
 use crate::shard::disk::Disk;
@@ -81,9 +82,7 @@ pub(super) struct World {
     pub(super) has_hidden_loss: bool,
     /// Some leader has had the shard open since this was last cleared.
     pub(super) has_opened: bool,
-    /// A node has left the list during a rollback, so it may return with the mark of a write that was
-    /// lost and never confirmed. That rightly stops the shard, at any time.
-    pub(super) has_unheard_marks: bool,
+    pub(super) lost_marks: Vec<LostMark>,
     pub(super) events: BTreeSet<&'static str>,
     pub(super) trace: Option<String>,
     now: Duration,
@@ -114,7 +113,7 @@ impl World {
             may_hide_loss: false,
             has_hidden_loss: false,
             has_opened: false,
-            has_unheard_marks: false,
+            lost_marks: Vec::new(),
             events: BTreeSet::new(),
             trace: keeps_trace.then(String::new),
             now: Duration::ZERO,
