@@ -275,6 +275,7 @@ pub(super) fn replace_disk(machine: &Machine) {
     machine.disk.replace_with(|disk| disk.as_ref().map(Disk::emptied));
     machine.old_disk.take();
     machine.has_bad_sectors.set(false);
+    machine.device().condition().losses = 0;
 }
 
 /// Takes a copy of some disks, for [`Kind::OldDisk`].

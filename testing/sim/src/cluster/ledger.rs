@@ -15,7 +15,7 @@ use super::verdict::{Check, count, require};
 use super::world::World;
 use crate::kernel;
 
-const BUCKET: &str = "expiring";
+pub(super) const BUCKET: &str = "expiring";
 const SHORT: Duration = Duration::from_secs(6);
 /// Longer than any history, so these rules only have indexes kept.
 const LONG: Duration = Duration::from_secs(10_000 * 86_400);

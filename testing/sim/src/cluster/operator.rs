@@ -153,7 +153,10 @@ impl<'a> Operator<'a> {
     fn replace_lossy_disks(&self, status: &Report) {
         let lossy = |problem: &String| {
             let (name, _) = problem.split_once(": its disk is failing, and keeps losing chunks")?;
-            self.world.machines().into_iter().find(|it| it.name == name && it.has_bad_sectors.get())
+            let machine = self.world.machines().into_iter().find(|it| it.name == name)?;
+            // The first loss cannot have been of anything that was mended.
+            let has_relapsed = machine.device().condition().losses > 1;
+            (has_relapsed && machine.has_bad_sectors.get()).then_some(machine)
         };
         let all: Option<Vec<_>> = status.problems.iter().map(lossy).collect();
         all.iter().flatten().for_each(|machine| super::faults::replace_disk(machine));

@@ -83,7 +83,6 @@ impl Scenario<'_> {
         operator.await_settled().await;
         self.check_service().await;
         load::try_everything(&operator.client()).await;
-        ledger::await_expiry(&operator.client()).await;
         if std::env::var("KEELHAUL_DEFECT").is_ok_and(|it| it == "lost-records") {
             load::lose_records(&operator.client()).await;
         }
@@ -109,6 +108,7 @@ impl Scenario<'_> {
         load::judge(&world.credentials.path("history.jsonl"));
         let lost = load::first_unreadable(&operator.client()).await;
         require!(lost.is_none(), Check::NoLoss, "{lost:?}");
+        ledger::await_expiry(&operator.client()).await;
         ledger::recount(world).await;
         self.check_one_rack_has_everything().await;
         if absence::suits(world) && kernel::chance(0.6) {

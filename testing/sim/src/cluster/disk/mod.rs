@@ -24,6 +24,8 @@ pub(super) struct Condition {
     /// It says that it has no room, and yet takes every write.
     pub(super) is_nearly_full: bool,
     pub(super) fails_syncs: bool,
+    /// How often its storage disk was damaged, or took a write on a bad sector.
+    pub(super) losses: u64,
 }
 
 /// Clones share the condition.

@@ -74,6 +74,7 @@ impl StorageDisk {
 
     /// Flips a bit in some of the pages that hold anything, or makes them unreadable.
     pub(super) fn damage(&self, is_unreadable: bool) {
+        self.device.condition().losses += 1;
         let (chance, folder) = (kernel::pick(&[0.01, 0.1, 0.5]), lock(&self.folder));
         for (name, inode) in &folder.names {
             let Inode { cached, durable, unreadable, .. } = &mut *lock(inode);
@@ -250,6 +251,7 @@ impl File for OpenFile {
                 start += bytes.len();
                 inode.cached.size = inode.cached.size.max(start);
                 inode.dirty.insert(number);
+                self.device.condition().losses += u64::from(inode.unreadable.contains(&number));
             }
         }
         Ok(())

@@ -35,7 +35,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use keelhaul_client::{
-    BucketOptions, Client, Config, DeleteOptions, GetOptions, Key, ListOptions, PutOptions,
+    BucketOptions, Client, Config, DeleteOptions, ErrorKind, GetOptions, Key, ListOptions,
+    PutOptions,
 };
 use keelhaul_node::Shutdown;
 use tokio::task::JoinSet;
@@ -47,6 +48,7 @@ pub(super) use self::facts::{Excuse, Facts, client_at};
 pub(super) use self::history::{end_calls_of, judge, unfinished_call};
 pub(super) use self::neighbours::Neighbour;
 pub(super) use self::scripts::try_everything;
+use super::ledger;
 use super::machine::watch_budget;
 use super::plan::{Load, Plan};
 use super::verdict::{Check, count, require};
@@ -232,6 +234,8 @@ pub(super) async fn first_unreadable(client: &Client) -> Option<String> {
     for object @ (bucket, name) in BTreeSet::from_iter(listed.iter().chain(kept.keys())) {
         let read = async { client.get(bucket, name, GetOptions::default()).await?.bytes().await };
         match (read.await, kept.get(object)) {
+            // It has expired since it was listed.
+            (Err(error), _) if bucket == ledger::BUCKET && error.kind() == ErrorKind::NotFound => {}
             (Err(error), _) => return Some(format!("{name} cannot be read: {error}")),
             (Ok(found), Some(bytes)) => {
                 require!(found == *bytes, Check::NoLoss, "{name} has other bytes than were saved");
