@@ -2,7 +2,9 @@
 
 import http.client
 import re
+import runpy
 import socket
+from contextlib import ExitStack
 
 from .harness import ROOT, exchange, fetch, needs_ffmpeg, noise
 from .test_prefix_urls import PrefixCase
@@ -92,6 +94,33 @@ class Following(PrefixCase):
                 # Less than the front waits for a silent writer.
                 connection.settimeout(15)
                 self.assertRaises(ConnectionResetError, follower.read)
+
+    @needs_ffmpeg
+    def test_no_segment_of_the_dash_example_is_late_or_lacks_a_frame(self):
+        """The camera waits for the viewer, so whatever is held back for later frames never comes."""
+        dash = runpy.run_path(ROOT / "examples/live/dash.py")
+        encoder = f"-probesize 32 {dash['ENCODER']} {self.writing}live.mpd"
+        camera, _ = dash["ffmpeg"](self.enterContext(ExitStack()), encoder)
+        waiting, frames = self.prefix_url("", "GET", "--wait=1m"), dash["SEGMENT_FRAMES"]
+
+        def film(count):
+            camera.write(bytes(dash["WIDTH"] * dash["HEIGHT"] * count))
+            camera.flush()
+
+        film(frames // 2)
+        video = fetch("GET", waiting + "init-stream0.m4s")[1]
+        for number in range(1, 5):
+            follower = self.ask(name := f"chunk-stream0-{number:05}.m4s")
+            follower.begin()
+            # Ten frames of the 25 that the encoder has had.
+            segment = follower.read(150_000)
+            film(frames)
+            segment += follower.read()
+            self.assertEqual(fetch("GET", waiting + name), (200, segment))
+            video += segment
+        (self.folder / "seen.mp4").write_bytes(video)
+        count = ["-count_frames", "-show_entries", "stream=nb_read_frames", "-of", "csv=p=0"]
+        self.assertEqual(int(self.tool("ffprobe", "-v", "error", *count, "seen.mp4")), 4 * frames)
 
     def test_a_playlist_is_never_seen_in_part(self):
         self.put("a.mpd", b"old")

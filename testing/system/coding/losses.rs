@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
 
 use keelhaul_client::{Client, Config};
 use keelhaul_lab::harness::{BUCKET, Harness, has_problem, held_bytes};
@@ -66,12 +67,18 @@ fn p1_g_every_boundary_of_6_plus_3_reads_back_with_and_without_three_nodes() {
 /// Takes away each set of `lost` nodes in turn. Then destroys two sets for good, with a repair between.
 fn any_nodes_can_go(count: usize, lost: u32) {
     let cluster = Harness::start(nodes(count).set("storage.node.threads=1"));
+    let log = cluster.node("gateway-0").log;
+    let has_lost_a_link = || fs::read_to_string(&log).unwrap().contains("storage link is down");
     for size in (1..=8).map(|n| CELL + n * 47_111) {
         // An upload that is held up is kept as three copies, which three failures may take.
         wait_until("it is saved as a coded chunk", || {
-            let before = cluster.coded_bytes();
+            let (before, began) = (cluster.coded_bytes(), Instant::now());
             save(&cluster, "objects", [size]);
-            cluster.coded_bytes() - before == size
+            // These are all the excuses that O-92 and O-93 give a lone upload.
+            let is_excused = began.elapsed() >= Duration::from_millis(100) || has_lost_a_link();
+            let is_coded = cluster.coded_bytes() - before == size;
+            assert!(is_coded || is_excused, "a burst of {size} bytes was kept as copies");
+            is_coded
         });
     }
     cluster.wait_healthy();

@@ -373,13 +373,15 @@ fn p2_f_what_an_old_disk_brings_back_is_deleted_and_not_copied() {
     cluster.fill("newer", 30);
     cluster.wait_exact();
     let held = held_bytes(&cluster.admin_status());
-    let copies_due = cluster.keeper_metric("repaired_chunks_total") + chunks() - older;
+    let newer = chunks() - older;
+    let copies_due = cluster.keeper_metric("repaired_chunks_total") + newer;
 
     cluster.wipe("storage-0");
     std::fs::rename(backup, disk).unwrap();
     cluster.start_node("storage-0");
     cluster.wait_healthy();
     // Health promises that the newer chunks are back, but garbage is no ill health.
+    assert!(cluster.metric("storage-0", "keelhaul_storage_sealed_chunks_total") >= newer);
     assert!(held_bytes(&cluster.admin_status()) >= held);
     let healthy_at = Instant::now();
     wait_until("the garbage has gone", || held_bytes(&cluster.admin_status()) == held);

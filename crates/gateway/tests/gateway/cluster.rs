@@ -2,12 +2,12 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_chunks::StorageClient;
+use keelhaul_lab::files_under;
 use keelhaul_lab::one_minute::{eventually, eventually_some};
-use keelhaul_lab::{files_under, http_get};
 use keelhaul_model::chunk::{Chunk, Layout, Scheme};
 use keelhaul_model::cluster::{ClusterMap, Group, Keeper, StorageNode, Topology};
 use keelhaul_model::note::{Order, Witness, WitnessList};
@@ -289,8 +289,15 @@ impl Cluster {
 }
 
 async fn scrape(address: SocketAddr, series: &str) -> Option<f64> {
-    // A node cuts off a scrape that takes over 5 s, as one may while the tests' disk holds its threads.
-    let get = || tokio::task::spawn_blocking(move || http_get(address, "/metrics"));
+    let get = move || {
+        let began = Instant::now();
+        let page = keelhaul_node::http::get(address, "/metrics", TIMEOUT);
+        // A node cuts off a scrape that takes 5 s, as one may on a busy machine. No other may fail.
+        let took = began.elapsed();
+        assert!(page.is_ok() || took >= Duration::from_secs(5), "{page:?} after {took:?}");
+        page.ok()
+    };
+    let get = || tokio::task::spawn_blocking(get);
     let page = eventually_some("a node shows its metrics", async || get().await.unwrap()).await;
     let prefix = format!("keelhaul_{series} ");
     page.lines().find_map(|line| line.strip_prefix(&prefix)).map(|value| value.parse().unwrap())
