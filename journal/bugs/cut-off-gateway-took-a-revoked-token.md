@@ -17,7 +17,7 @@ That left a gateway which is cut off together with half of the storage nodes. It
 after it last read the map from the root.
 
 **Cost.** Such a gateway serves nobody, even one that was told of the revocation directly. An outage of the root shard that lasts
-over 90 s now stops every name, and every open transfer. Even a resting upload fails if that lasts for its client's timeout too.
+over 90 s now stops every name, and every open transfer. Ending those [killed resting uploads](lapsed-lease-kills-resting-uploads.md), so they are now held still.
 
 **Tests.** `s_6_a_gateway_that_has_missed_a_revocation_stops_serving`, and
 `s_6_a_gateway_stops_serving_without_the_root_or_without_half_of_the_storage`.

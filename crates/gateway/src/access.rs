@@ -3,10 +3,13 @@
 //! Revocations and tenants' limits arrive with the cluster map, and keys in files. Neither is
 //! looked at for a request: one task goes through the connections once a second. A revocation is
 //! also [told](crate::revoking) by the gateway that made it, and is then acted on at once.
+//!
+//! A gateway that may have missed a revocation cannot tell which tokens are good. It takes nothing new,
+//! and holds its open streams still until it can (O-79).
 
 use std::collections::HashSet;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -75,7 +78,7 @@ pub(crate) struct Access {
     connections: Mutex<Vec<(Arc<VerifiedToken>, Probe)>>,
     was_told: Notify,
     /// No revocation may reach this gateway, so it cannot tell which tokens are good.
-    is_uninformed: AtomicBool,
+    is_uninformed: watch::Sender<bool>,
 }
 
 #[derive(Default)]
@@ -114,7 +117,7 @@ impl Access {
             spared_until: OnceLock::new(),
             cleared_in: AtomicU64::new(0),
         };
-        self.recheck(&pass).map(|()| Arc::new(pass))
+        self.recheck(&pass).and_then(|()| self.check_informed(&pass)).map(|()| Arc::new(pass))
     }
 
     /// Ends `connection` when `pass` stops being good, which it may have during the handshake.
@@ -125,8 +128,36 @@ impl Access {
         }
     }
 
-    pub(crate) fn set_uninformed(&self, is_uninformed: bool) {
-        self.is_uninformed.store(is_uninformed, Relaxed);
+    /// Fails if nothing new may be begun with `pass`, since it may have been revoked.
+    pub(crate) fn check_informed(&self, pass: &VerifiedToken) -> Result<(), Error> {
+        if self.is_in_doubt(pass) {
+            let reason =
+                "this gateway cannot reach the root shard, so it may have missed a revocation";
+            return Err(Error::new(ErrorKind::Unavailable, reason));
+        }
+        Ok(())
+    }
+
+    /// Comes between a wait of any length and telling a client what has happened meanwhile. The transport
+    /// holds back only blocks.
+    pub(crate) async fn informed(&self) {
+        // `self` holds the sender, so the wait cannot fail.
+        _ = self.is_uninformed.subscribe().wait_for(|it| !it).await;
+    }
+
+    /// What the latest `map` revokes is ended before any stream moves again.
+    pub(crate) fn set_uninformed(&self, is_uninformed: bool, map: &ClusterMap, budget: &Budget) {
+        if *self.is_uninformed.borrow() != is_uninformed {
+            self.adopt(map, budget);
+            self.patrol();
+            self.is_uninformed.send_replace(is_uninformed);
+            self.patrol();
+        }
+    }
+
+    /// An operator can change nothing without the root, and must be able to see what is wrong.
+    fn is_in_doubt(&self, pass: &VerifiedToken) -> bool {
+        *self.is_uninformed.borrow() && !pass.is_for_operator
     }
 
     /// Acts on a revocation that has been committed, whatever map this gateway has. The connection of
@@ -214,9 +245,12 @@ impl Access {
         });
     }
 
-    /// Ends `connection` unless `pass` is good. Returns whether it is still there.
+    /// Ends `connection` if `pass` is bad, and holds it while that is in doubt. Returns whether it is still there.
     fn keeps(&self, pass: &VerifiedToken, connection: &Probe) -> bool {
-        let Err(why) = self.recheck(pass) else { return !connection.is_dead() };
+        let Err(why) = self.recheck(pass) else {
+            connection.set_held(self.is_in_doubt(pass));
+            return !connection.is_dead();
+        };
         let Claims { tenant, subject, id, .. } = &pass.claims;
         tracing::info!(tenant, subject, token_id = id, why = why.reason, "ending a connection");
         connection.dismiss(why.kind.code());
@@ -232,11 +266,6 @@ impl Access {
             Err(unauthenticated(Rejected::UnknownKey))
         } else if revoked.of_map.covers(claims) || revoked.of_told.covers(claims) {
             Err(unauthenticated(Rejected::Revoked))
-        } else if self.is_uninformed.load(Relaxed) && !pass.is_for_operator {
-            // An operator can change nothing without the root, and must be able to see what is wrong.
-            let reason =
-                "this gateway cannot reach the root shard, so it may have missed a revocation";
-            Err(Error::new(ErrorKind::Unavailable, reason))
         } else {
             Ok(())
         }

@@ -132,7 +132,7 @@ impl Contact {
         date_ms.saturating_add(at.elapsed().as_millis() as u64)
     }
 
-    /// Whether even the streams that are open must end, since their tokens may have been revoked.
+    /// Whether even the streams that are open must stand still, since their tokens may have been revoked.
     pub(crate) fn is_uninformed(&self) -> bool {
         let state = self.0.borrow();
         state.is_over(Lease::Root) || state.is_over(Lease::Either) && state.has_missed_a_revocation

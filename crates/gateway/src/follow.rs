@@ -49,6 +49,10 @@ pub(crate) async fn follow(call: Call<'_>, follow: Follow) -> Answer {
         }
         follower.step(source).await?;
     };
+    tokio::select! {
+        () = call.gateway.access.informed() => {}
+        error = call.stream.closed() => return Err(gone(error)),
+    }
     let object = source.object.as_ref().expect("it has been committed");
     call.activity.reads(object.version);
     if follower.next.offset > object.size {

@@ -46,12 +46,15 @@ impl Reachability {
             }
             let reaches_root = has_answered || catalog.reaches_root_leader();
             let is_untold = !reaches_root && !is_told(gateway);
-            gateway.access.set_uninformed(is_untold || gateway.contact.is_uninformed());
+            let is_uninformed = is_untold || gateway.contact.is_uninformed();
+            let map = gateway.maps.borrow().clone();
+            gateway.access.set_uninformed(is_uninformed, &map, gateway.node.budget());
             // Links can seem down for a moment when this machine is what stalls.
             let reaches_storage = storage.reaches_most_nodes();
             let has_lost_storage = !reaches_storage && !reached_storage;
             reached_storage = reaches_storage;
-            match (self.announce(!reaches_root || has_lost_storage), self.is_cut_off()) {
+            let is_cut_off = !reaches_root || has_lost_storage || is_uninformed;
+            match (self.announce(is_cut_off), is_cut_off) {
                 (false, true) => tracing::warn!(reaches_root, reaches_storage, "cut off"),
                 (true, false) => tracing::info!("in touch with the cluster again"),
                 _ => {}

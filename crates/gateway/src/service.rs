@@ -44,6 +44,7 @@ const WARNING_SPACING_MS: u64 = 100;
 
 impl Call<'_> {
     async fn admit(self) -> Result<(), Error> {
+        self.gateway.access.check_informed(&self.session.pass)?;
         let step = match self.activity.kind() {
             // An operator who is only watching is not refused, and does not count as a second tenant.
             Kind::Admin => return Ok(()),

@@ -101,6 +101,7 @@ pub(crate) async fn park(
             changed = changed => changed?,
             () = sleep_until(until) => {}
         }
+        call.gateway.access.informed().await;
         // One write can wake many requests, and their tenant pays for each read that follows.
         call.gateway.cpu.spend(call.context, Step::Lookup).await;
         Ok(())

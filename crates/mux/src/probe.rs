@@ -29,6 +29,12 @@ impl Probe {
         self.0.upgrade().inspect(|shared| shared.with(|state| state.leave()));
     }
 
+    /// While a connection is held, its streams hand over no block that arrives, and have no
+    /// [room](crate::Stream::room) for one to send. They stay open.
+    pub fn set_held(&self, is_held: bool) {
+        self.0.upgrade().inspect(|shared| shared.with(|state| state.set_held(is_held)));
+    }
+
     /// Tells the client whether this server is cut off from what it needs for its work (T-53).
     pub fn set_cut_off(&self, is_cut_off: bool) {
         self.0.upgrade().inspect(|shared| shared.with(|state| state.set_cut_off(is_cut_off)));

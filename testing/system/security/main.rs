@@ -6,6 +6,7 @@ mod access_log;
 mod boundaries;
 mod expiry;
 mod guides;
+mod held;
 mod quotas;
 mod records;
 mod restore;

@@ -14,12 +14,12 @@ use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_node::token::Claims;
 use tokio::runtime::Runtime;
 
-fn mint(cluster: &Cluster, options: &[&str]) -> String {
+pub(crate) fn mint(cluster: &Cluster, options: &[&str]) -> String {
     let command = [&["token", cluster.dir().to_str().unwrap(), "--grant=all:*"], options];
     cluster.run(&command.concat()).trim().to_owned()
 }
 
-fn client_at(cluster: &Cluster, gateway: &str, token: &str) -> Client {
+pub(crate) fn client_at(cluster: &Cluster, gateway: &str, token: &str) -> Client {
     let address = cluster.node(gateway).address;
     let pin = |it: &mut Config| {
         (it.gateways, it.discover, it.token) = (vec![address], false, token.into());
@@ -31,7 +31,7 @@ async fn is_refused(client: Client) -> bool {
     client.ready().await.is_err_and(|error| error.kind() == ErrorKind::Unauthenticated)
 }
 
-fn revocation_of(token: &str) -> Revocation {
+pub(crate) fn revocation_of(token: &str) -> Revocation {
     Revocation { token_id: Claims::unverified(token).unwrap().id, ..Revocation::default() }
 }
 

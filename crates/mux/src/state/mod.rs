@@ -34,7 +34,7 @@ use tokio::time::Instant;
 use self::backlog::Backlog;
 pub(crate) use self::end::Signals;
 use self::end::{ClientEnd, End};
-use self::entry::Entry;
+use self::entry::{Entry, Interest};
 use self::flow::Flow;
 use self::liveness::Liveness;
 use self::receiver::Receiver;
@@ -63,6 +63,8 @@ pub(crate) struct State {
     pub(crate) liveness: Liveness,
     flow: Flow,
     ticked_at: Instant,
+    /// See [`Probe::set_held`](crate::Probe::set_held).
+    is_held: bool,
     /// What the peer said in its GOAWAY.
     peer_goaway: Option<Loss>,
     loss: Option<Loss>,
@@ -119,6 +121,7 @@ impl Shared {
             liveness: Liveness::new(config, now),
             flow: Flow::new(now),
             ticked_at: now,
+            is_held: false,
             peer_goaway: None,
             loss: None,
             wakers: Wakers::default(),
@@ -268,6 +271,15 @@ impl State {
         }
     }
 
+    pub(crate) fn set_held(&mut self, is_held: bool) {
+        if mem::replace(&mut self.is_held, is_held) && !is_held {
+            for entry in self.streams.values_mut() {
+                entry.wake(Interest::Read, &mut self.wakers.due);
+                entry.wake(Interest::Write, &mut self.wakers.due);
+            }
+        }
+    }
+
     /// The streams that have a label, unless the connection has ended.
     pub(crate) fn snapshot(&self) -> Option<Vec<StreamSnapshot>> {
         let streams = self.streams.iter().filter_map(|(id, entry)| entry.snapshot(*id, &self.wire));
@@ -289,9 +301,10 @@ impl State {
     }
 
     pub(crate) fn stream(&mut self, id: StreamId) -> Option<StreamState<'_>> {
+        let is_held = self.is_held;
         let Self { wire, streams, supply, backlog, flow, wakers, .. } = self;
         let (neighbours, entry) = (streams.len(), streams.get_mut(&id)?);
-        Some(StreamState { id, entry, wire, supply, backlog, flow, neighbours, wakers })
+        Some(StreamState { id, entry, wire, supply, backlog, flow, neighbours, is_held, wakers })
     }
 
     fn lose(&mut self, loss: Loss) {

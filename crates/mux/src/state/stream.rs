@@ -1,6 +1,6 @@
 //! What the application and the peer can do to one stream.
 
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use keelhaul_wire::{Code, Event, Side, StreamId};
@@ -34,7 +34,19 @@ pub(crate) struct StreamState<'a> {
     pub(super) flow: &'a Flow,
     /// How many streams the connection has.
     pub(super) neighbours: usize,
+    pub(super) is_held: bool,
     pub(super) wakers: &'a mut Wakers,
+}
+
+impl StreamState<'_> {
+    /// Is ready unless the stream is open, and its connection is held.
+    fn poll_released(&mut self, interest: Interest, cx: &mut Context<'_>) -> Poll<()> {
+        if !self.is_held || self.entry.ending.is_some() {
+            return Poll::Ready(());
+        }
+        self.entry.wait(interest, cx.waker());
+        Poll::Pending
+    }
 }
 
 /// The incoming half.
@@ -140,6 +152,7 @@ impl StreamState<'_> {
         most: usize,
         deliver: impl FnMut(Block),
     ) -> Poll<Result<usize, Error>> {
+        ready!(self.poll_released(Interest::Read, cx));
         if let Some(receiver) = self.entry.receiver.as_mut().filter(|it| !it.unread.is_empty()) {
             let count = receiver.unread.len().min(most.max(1));
             receiver.unread.drain(..count).for_each(deliver);
@@ -247,6 +260,7 @@ impl StreamState<'_> {
         if queued > 0 && ahead == 0 && self.wire.is_stranded(self.id) {
             return Poll::Ready(Ok(0));
         }
+        ready!(self.poll_released(Interest::Write, cx));
         let senders = self.wire.sending_streams().max(1) as u32;
         let share = if self.backlog.has_turns() { 0 } else { BACKLOG / senders };
         let backlog = share.clamp(STREAM_BACKLOG.0, STREAM_BACKLOG.1);
