@@ -66,6 +66,12 @@ impl Service for Callers {
         }
     }
 
+    fn refused(self: &Arc<Self>, caller: &Arc<Caller>, request: Bytes) {
+        if let Caller::Client(session) = &**caller {
+            self.0.refused(session, request);
+        }
+    }
+
     fn serve(
         self: Arc<Self>,
         caller: Arc<Caller>,

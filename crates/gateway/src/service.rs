@@ -105,6 +105,15 @@ impl Service for Gateway {
         self.observer.add(session.client(), probe);
     }
 
+    fn refused(self: &Arc<Self>, session: &Arc<Session>, request: Bytes) {
+        let (id, _, via, Ok(operation)) = decode(request) else { return };
+        let meter = self.metrics.usage.begin(&session.pass.claims.tenant, None);
+        let activity = Arc::new(Activity::new(id, Some(&operation), meter));
+        if let Some(mut entry) = Entry::begin(self, (session, &activity), &operation, via) {
+            entry.end(&Err(ErrorKind::Draining.into()));
+        }
+    }
+
     /// What lives across an await here is part of what every parked stream costs.
     #[allow(clippy::manual_async_fn, reason = "an async fn keeps two copies of its arguments")]
     fn serve(

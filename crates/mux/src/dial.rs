@@ -78,7 +78,7 @@ impl Dialer {
                 let shared = Shared::client(&self.budget, &self.config, signals.clone());
                 let charge = Arc::new(Mutex::new(charge));
                 let link = Arc::downgrade(&charge);
-                task::spawn(Driver::new(shared.clone(), carrier, charge).run(|_, _| ()));
+                task::spawn(Driver::new(shared.clone(), carrier, charge).run(drop));
                 Ok((Connection(Arc::new(Handle { shared, signals, link })), welcome))
             }
             Content::GoAway { code, payload, .. } => Err(Error::Closed { code, payload }),

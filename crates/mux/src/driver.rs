@@ -8,8 +8,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use std::{io, mem};
 
-use bytes::Bytes;
-use keelhaul_wire::{Code, Frame, StreamId};
+use keelhaul_wire::{Code, Frame};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::Loss;
@@ -18,7 +17,7 @@ use crate::budget::Buffer;
 use crate::carrier::Carrier;
 use crate::config::PEER_GRACE;
 use crate::socket::Batch;
-use crate::state::Shared;
+use crate::state::{Arrival, Shared};
 
 /// More would spread the timers of connections further, and make pings and take-backs less punctual.
 const MAX_SKEW_MS: u64 = 32;
@@ -61,7 +60,7 @@ impl<M> Driver<M> {
     }
 
     /// Runs the connection to its end, giving each new request to `on_open`.
-    pub(crate) async fn run(mut self, mut on_open: impl FnMut(StreamId, Bytes)) {
+    pub(crate) async fn run(mut self, mut on_open: impl FnMut(Arrival)) {
         let loss = poll_fn(|cx| match self.poll_once(cx, &mut on_open) {
             Ok(()) => Poll::Pending,
             Err(loss) => Poll::Ready(loss),
@@ -90,7 +89,7 @@ impl<M> Driver<M> {
     fn poll_once(
         &mut self,
         cx: &mut Context<'_>,
-        on_open: &mut impl FnMut(StreamId, Bytes),
+        on_open: &mut impl FnMut(Arrival),
     ) -> Result<(), Loss> {
         let read = self.carrier.poll_read(cx, &mut self.frames, self.peer_credit);
         let has_heard = self.carrier.has_heard();
@@ -119,9 +118,7 @@ impl<M> Driver<M> {
             self.peer_credit = balance.incoming.available().saturating_sub(balance.unsettled);
             Ok::<_, Loss>((more_to_read, state.is_done(), state.timer_period()))
         });
-        for (id, request) in opened {
-            on_open(id, request);
-        }
+        opened.into_iter().for_each(on_open);
         let (more_to_read, is_done, timer_period) = outcome?;
 
         let more_to_write = self.write(cx)?;

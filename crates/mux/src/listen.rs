@@ -22,7 +22,7 @@ use crate::driver::Driver;
 use crate::foreign::Refusals;
 use crate::local::{self, Knock, LocalListener};
 use crate::socket::{CONNECTION_BYTES, Socket};
-use crate::state::Shared;
+use crate::state::{Arrival, Shared};
 use crate::task::{self, Task};
 use crate::{Config, Incoming, Loss, Probe, ServerStream, accept};
 
@@ -52,6 +52,9 @@ pub trait Service: Send + Sync + 'static {
         request: Bytes,
         stream: ServerStream,
     ) -> impl Future<Output = ()> + Send + 'static;
+
+    /// A request crossed its connection's GOAWAY, and has been answered with [`Code::DRAINING`] (T-56).
+    fn refused(self: &Arc<Self>, _session: &Arc<Self::Session>, _request: Bytes) {}
 
     /// The runtime for a connection and its requests, if it is not the listener's.
     fn runtime(_session: &Self::Session) -> Option<&Handle> {
@@ -311,7 +314,11 @@ impl Connections {
         self.states.push(state);
         self.drivers.push(task::spawn_on(
             Handle::current(),
-            driver.run(move |id, request| {
+            driver.run(move |arrival| {
+                let (id, request) = match arrival {
+                    Arrival::Opened(id, request) => (id, request),
+                    Arrival::Refused(request) => return service.refused(&session, request),
+                };
                 let (service, session) = (service.clone(), session.clone());
                 let (stream, slot) =
                     (ServerStream::new(shared.clone(), id), Slot(shared.clone(), id));

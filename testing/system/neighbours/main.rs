@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod cores;
+mod draining;
 mod full;
 mod memory;
 mod parked;

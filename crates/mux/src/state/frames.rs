@@ -17,13 +17,21 @@ use crate::budget::{Block, Buffer};
 use crate::socket::Batch;
 use crate::{Error, Loss};
 
+/// A request that has come from the client.
+#[derive(Debug)]
+pub(crate) enum Arrival {
+    Opened(StreamId, Bytes),
+    /// It crossed a GOAWAY, and has had its answer (T-56).
+    Refused(Bytes),
+}
+
 impl State {
     /// Takes the peer's frames, and adds any new requests to `opened`. It never waits: each block
     /// has a page already, and each request a slot.
     pub(crate) fn receive(
         &mut self,
         frames: impl Iterator<Item = Frame<Buffer>>,
-        opened: &mut Vec<(StreamId, Bytes)>,
+        opened: &mut Vec<Arrival>,
     ) -> Result<(), Violation> {
         let now = Instant::now();
         self.liveness.heard(now);
@@ -38,7 +46,13 @@ impl State {
             match self.wire.handle(frame)? {
                 Some(Event::Opened { request, drawn, is_reserved, .. }) => {
                     self.on_open(id, drawn, is_reserved);
-                    opened.push((id, request));
+                    opened.push(Arrival::Opened(id, request));
+                }
+                Some(Event::Refused { request, drawn, .. }) => {
+                    if let End::Server(server) = &mut self.wire {
+                        drop(server.take_from_allowance(drawn));
+                    }
+                    opened.push(Arrival::Refused(request));
                 }
                 Some(event) => self.on_event(id, event, now),
                 None => {}
@@ -75,10 +89,9 @@ impl State {
     fn on_event(&mut self, id: StreamId, event: Event<Buffer>, now: Instant) {
         const ALLOWANCE: StreamId = StreamId::CONNECTION;
         match (event, &mut self.wire) {
-            (
-                Event::Refused { drawn: blocks, .. } | Event::Forfeited { id: ALLOWANCE, blocks },
-                End::Server(server),
-            ) => drop(server.take_from_allowance(blocks)),
+            (Event::Forfeited { id: ALLOWANCE, blocks }, End::Server(server)) => {
+                drop(server.take_from_allowance(blocks));
+            }
             (Event::Wanted { id: ALLOWANCE, blocks, .. }, End::Server(server)) => {
                 server.allowance.on_miss(blocks);
             }

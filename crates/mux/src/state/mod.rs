@@ -36,6 +36,7 @@ pub(crate) use self::end::Signals;
 use self::end::{ClientEnd, End};
 use self::entry::{Entry, Interest};
 use self::flow::Flow;
+pub(crate) use self::frames::Arrival;
 use self::liveness::Liveness;
 use self::receiver::Receiver;
 use self::server::ServerEnd;

@@ -112,7 +112,8 @@ impl Pair {
         while let Some(frame) = self.decoders[to].decode(&mut rest)? {
             let mut opened = Vec::new();
             self.ends[to].with(|state| state.receive([frame].into_iter(), &mut opened))?;
-            for (id, _) in opened {
+            for arrival in opened {
+                let super::Arrival::Opened(id, _) = arrival else { continue };
                 self.servers.push(ServerStream::new(self.ends[to].clone(), id));
                 // The stream's other holder is the task that would serve it.
                 self.ends[to].with(|state| state.release(id));

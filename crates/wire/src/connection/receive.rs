@@ -15,7 +15,7 @@ pub enum Event<R> {
     Opened { id: StreamId, request: Bytes, drawn: u32, is_reserved: bool },
     /// A new stream that came after GOAWAY, and has been refused. It has used a slot, and `drawn`
     /// blocks of the opening allowance.
-    Refused { id: StreamId, drawn: u32 },
+    Refused { id: StreamId, request: Bytes, drawn: u32 },
     /// The server's head.
     Head { id: StreamId, head: Bytes },
     /// A block, which has used one of the stream's credits.
@@ -195,7 +195,7 @@ impl<B> Connection<B> {
 
         if self.is_going_away() {
             self.close(id, Code::DRAINING, Bytes::new());
-            return Ok(Some(Event::Refused { id, drawn: drawn.into() }));
+            return Ok(Some(Event::Refused { id, request, drawn: drawn.into() }));
         }
         Ok(Some(Event::Opened { id, request, drawn: drawn.into(), is_reserved }))
     }

@@ -236,7 +236,7 @@ fn t_56_streams_that_cross_a_goaway_are_refused_unprocessed() {
     server.go_away(Code::OK, EMPTY);
     let id = client.open(EMPTY).unwrap();
     assert!(client.is_unprocessed(id));
-    assert_eq!(pass(&mut client, &mut server), [Event::Refused { id, drawn: 0 }]);
+    assert_eq!(pass(&mut client, &mut server), [Event::Refused { id, request: EMPTY, drawn: 0 }]);
     assert!(!client.is_unprocessed(id), "for all that the client knows");
 
     let events = pass(&mut server, &mut client);

@@ -1,0 +1,45 @@
+//! A client that goes on sending to a gateway which is draining.
+
+use std::process::Command;
+
+use keelhaul_client::Config;
+use keelhaul_lab::Cluster;
+use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::one_minute::eventually;
+use keelhaul_model::object::request::Operation;
+use keelhaul_mux::Credit;
+use serde_json::Value;
+
+use crate::peer::{Peer, get, request};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_181_a_request_that_a_draining_gateway_refuses_is_logged() {
+    let cluster = Cluster::builder().gateways(2).storage(3).set("gateway.drain_timeout=2m");
+    let farm = Farm::on(cluster.start(), |_| {}).await;
+    let (cluster, url) = (&farm.cluster, format!("kh://{BUCKET}"));
+    cluster.run(&["mb", "kh://audit"]);
+    cluster.run(&["bucket", "set", &url, "--log-to", "kh://audit"]);
+    let peer = Peer::new(&farm, Config::load(cluster.client_config()).unwrap().token).await;
+    let pid = cluster.node("gateway-0").pid.unwrap().to_string();
+    cluster.excuse_exit("gateway-0");
+    let (connection, valve) = peer.dial_with_valve().await.unwrap();
+    eventually("it has a slot", async || connection.free_slots() > 0).await;
+    // Connections are told in the order in which they came.
+    let later = peer.dial().await.unwrap();
+
+    // It does not hear the GOAWAY.
+    valve.set_open(false);
+    assert!(Command::new("kill").arg(pid).status().unwrap().success());
+    let other = || request(Operation::Get(get("other")), Credit::None);
+    eventually("it drains", async || later.open(other()).await.is_err()).await;
+    let late = request(Operation::Get(get("late")), Credit::None);
+    let _stream = connection.open(late).await.unwrap();
+
+    let result = || {
+        let log = cluster.run(&["log", &url, "--json"]);
+        let mut records = log.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+        records.find(|it| it["name"] == "late").map(|it| it["result"].clone())
+    };
+    eventually("it is logged", async || result().is_some()).await;
+    assert_eq!(result().unwrap(), "draining");
+}
