@@ -10,6 +10,8 @@
 A request that waits for a write, and a follow whose upload has been committed, wait too. When the root answers, the gateway first ends what the new map revokes, and only then lets the rest go on.
 That also closes a gap of up to a second, in which a gateway that had just regained the root took tokens by its old list.
 
+**A first attempt** let streams go as soon as the root answered anything. Its own test then saw a revoked upload's bytes taken, 47 ms before the map came.
+
 **Not taken.** To stop polling the requests' tasks. They hold permits of the root's queue, which the renewal of the lease needs.
 
 **Cost.** A revoked token's streams keep their slots while they are held. A transfer that has bytes to move waits for its timeout, unless its client heeds that the gateway is cut off, as ours do.

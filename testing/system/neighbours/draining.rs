@@ -30,8 +30,7 @@ async fn o_181_a_request_that_a_draining_gateway_refuses_is_logged() {
     // It does not hear the GOAWAY.
     valve.set_open(false);
     assert!(Command::new("kill").arg(pid).status().unwrap().success());
-    let other = || request(Operation::Get(get("other")), Credit::None);
-    eventually("it drains", async || later.open(other()).await.is_err()).await;
+    later.unusable().await;
     let late = request(Operation::Get(get("late")), Credit::None);
     let _stream = connection.open(late).await.unwrap();
 
