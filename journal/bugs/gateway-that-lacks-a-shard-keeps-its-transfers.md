@@ -10,7 +10,7 @@
 Ending it at any failure was tried before, and lost pipes in a pause of the whole catalog. Live uploads had that cost, and no longer do.
 
 **Cost.** A new request between gateways, and a flag in the hello. Without that flag, an independent test had sound downloads cut at a gateway's own front, which cannot move.
-Such a download still loses a replaced version.
+Such a download then [lost a replaced version](only-gateway-cannot-renew-a-version.md).
 
 **Test.** `o_79_a_download_leaves_a_gateway_that_cannot_keep_its_version`, `o_79_a_pipe_leaves_a_gateway_that_cannot_record_its_checkpoint` and
 `o_141_a_gateway_that_alone_lacks_the_root_adds_nothing_under_a_quota`.

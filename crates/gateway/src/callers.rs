@@ -104,6 +104,10 @@ async fn answer_node(gateway: &Gateway, role: Role, request: Bytes) -> Answer {
         (Role::Gateway, Some(Operation::ProbeShards(_))) => {
             Ok(encode(&crate::left_out::probe_shards(&gateway.catalog).await))
         }
+        (Role::Gateway, Some(Operation::Renew(renewals))) => {
+            gateway.catalog.objects().renew_versions(renewals).await?;
+            Ok(Bytes::new())
+        }
         (Role::Keeper, Some(Operation::Probe(_))) => Ok(encode(&gateway.prober.next().await)),
         (Role::Gateway, Some(Operation::Revoke(entry))) => {
             gateway.access.revoke(&entry, None).map(|()| Bytes::new())

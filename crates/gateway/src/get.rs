@@ -17,7 +17,7 @@ use prost::Message;
 
 use crate::call::{Answer, Call, encode, gone};
 use crate::cpu_queue::Step;
-use crate::renewal::Reading;
+use crate::renewal::{Reading, keep_despite};
 
 /// While one read is in flight, another is worth its request only for this many blocks, or for all
 /// that it could have: a small range may lie across two cells.
@@ -70,7 +70,9 @@ pub(crate) async fn find(
     let object = match (version, version_id) {
         (None, None) => objects.get(bucket, name).await?.ok_or(ErrorKind::NotFound)?,
         (Some(version), None) => {
-            Box::pin(objects.get_version(bucket, name, Version(version))).await?
+            let found = Box::pin(objects.get_version(bucket, name, Version(version))).await;
+            let keep = |error: &Error| keep_despite(call, error, (bucket, name), Version(version));
+            found.map_err(Error::from).inspect_err(keep)?
         }
         (None, Some(id)) => Box::pin(objects.get_listed(bucket, name, id)).await?,
         (Some(_), Some(_)) => {

@@ -23,7 +23,7 @@ use crate::probe::unreached_shards;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
 /// More bears more dead gateways, and costs more connections while a shard is down.
-const GATEWAYS_ASKED: usize = 2;
+pub(crate) const GATEWAYS_ASKED: usize = 2;
 
 #[derive(Default)]
 pub(crate) struct LeftOut {

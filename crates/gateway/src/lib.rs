@@ -21,6 +21,7 @@ mod contact;
 mod context;
 mod copy;
 mod cpu_queue;
+mod deputies;
 mod follow;
 mod get;
 mod left_out;
@@ -143,6 +144,7 @@ pub async fn run_with(
         StorageClient::new(node.client_tls(), budget.clone(), maps.clone(), storage_config);
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
+    let (deputies, renewals) = tokio::sync::mpsc::channel(deputies::QUEUE_LENGTH);
     let gateway = Arc::new(Gateway {
         node,
         cpu: Arc::new(CpuQueue::new()),
@@ -157,6 +159,7 @@ pub async fn run_with(
         memory,
         next_report: NextReport::default(),
         pins: pins::Pins::new(config.max_pinned.0),
+        deputies,
         encrypted_disks: config.encrypted_disks,
         max_streams: config.max_streams,
         lifecycle_changes: FairQueue::new([1]),
@@ -185,6 +188,7 @@ pub async fn run_with(
     let serving = server.serve_with((listener, local), Arc::new(Callers(gateway.clone())), stop);
     tokio::select! {
         () = access_log::keep_during(&gateway, serving) => {}
+        () = deputies::run(&gateway, renewals) => {}
         () = run_chores(&gateway, config.token_keys) => {}
     }
     Ok(())

@@ -5,10 +5,10 @@ use std::sync::atomic::AtomicU64;
 
 use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, Renewal};
 use keelhaul_node::{Node, Shutdown};
 use keelhaul_queue::FairQueue;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, mpsc, watch};
 
 use crate::access::Access;
 use crate::access_log::AccessLogs;
@@ -39,6 +39,7 @@ pub(crate) struct Gateway {
     pub(crate) memory: OwnMemory,
     pub(crate) next_report: NextReport,
     pub(crate) pins: Pins,
+    pub(crate) deputies: mpsc::Sender<Renewal>,
     pub(crate) relays: Relays,
     pub(crate) spare_reads: Semaphore,
     pub(crate) encrypted_disks: bool,

@@ -1,16 +1,21 @@
 //! Serves operators, through gateways. A stream with no body asks for the health report, and one
 //! with a body brings a roster. Its head is then the latest revocation that the operator's token has outlived.
+//!
+//! A gateway that greets it as it would another gateway asks for renewals instead (O-79).
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_env::net::TcpListener;
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::node_request::Operation;
+use keelhaul_model::cluster::{ClusterMap, NodeRequest};
 use keelhaul_model::limits::MAX_ROSTER_BYTES;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Admitted, Code, Hello, Server, ServerStream, Service};
 use keelhaul_node::document::{self, stream_error};
+use keelhaul_node::gateway::HELLO;
 use keelhaul_node::{Peer, Role, Shutdown};
+use prost::Message;
 use tokio::sync::Semaphore;
 
 use crate::own_status::OwnStatus;
@@ -33,23 +38,35 @@ struct Reporter {
     turns: Semaphore,
 }
 
-impl Service for Reporter {
-    type Session = ();
+/// What a connection is for.
+enum Errand {
+    Operators,
+    Renewals,
+}
 
-    fn admit(&self, hello: &Hello) -> Result<Admitted<()>, (Code, Bytes)> {
+impl Service for Reporter {
+    type Session = Errand;
+
+    fn admit(&self, hello: &Hello) -> Result<Admitted<Errand>, (Code, Bytes)> {
         match hello.certificate.as_ref().map(Peer::from_certificate) {
             Some(Ok(Peer { role: Role::Gateway | Role::Keeper, name })) => Ok(Admitted {
                 tenant: name,
-                session: (),
+                session: if hello.payload == HELLO { Errand::Renewals } else { Errand::Operators },
                 welcome: OwnStatus::of(&self.keeper).encode(),
             }),
             _ => Err(Error::new(ErrorKind::Forbidden, "for gateways and keepers").encode()),
         }
     }
 
-    async fn serve(self: Arc<Self>, _: Arc<()>, head: Bytes, stream: ServerStream) {
+    async fn serve(self: Arc<Self>, errand: Arc<Errand>, head: Bytes, stream: ServerStream) {
+        let answer = async {
+            match *errand {
+                Errand::Operators => self.answer(&head, &stream).await,
+                Errand::Renewals => self.renew(&head).await,
+            }
+        };
         let sent = tokio::select! {
-            sent = self.answer(&head, &stream) => sent,
+            sent = answer => sent,
             _ = stream.closed() => return,
         };
         let (code, answer) =
@@ -67,6 +84,15 @@ impl Reporter {
                 _ => Error::new(ErrorKind::Unavailable, error.to_string()),
             }),
         }
+    }
+
+    async fn renew(&self, request: &[u8]) -> Result<(), Error> {
+        let Ok(NodeRequest { operation: Some(Operation::Renew(renewals)) }) =
+            NodeRequest::decode(request)
+        else {
+            return Err(Error::new(ErrorKind::Unsupported, "only a gateway can do that"));
+        };
+        Ok(self.keeper.catalog.objects().renew_versions(renewals).await?)
     }
 
     async fn apply(&self, revoked_in: &[u8], json: &[u8]) -> Result<(), crate::Error> {

@@ -1,4 +1,4 @@
-//! One node's request to a gateway.
+//! One node's request to a gateway, or to a keeper in its place.
 
 use bytes::Bytes;
 use keelhaul_model::Error;
@@ -15,10 +15,20 @@ pub const HELLO: &[u8] = b"\0node";
 
 /// Dials `gateway`, and gives its answer.
 pub async fn ask(dialer: &Dialer, gateway: &Gateway, operation: Operation) -> Result<Bytes, Error> {
-    let server_name = Role::Gateway.node_dns_name(&gateway.name);
+    ask_node(dialer, (Role::Gateway, &gateway.name), &gateway.address, operation).await
+}
+
+/// The same, of the node that has this role and name.
+pub async fn ask_node(
+    dialer: &Dialer,
+    (role, name): (Role, &str),
+    address: &str,
+    operation: Operation,
+) -> Result<Bytes, Error> {
+    let server_name = role.node_dns_name(name);
     let request = NodeRequest { operation: Some(operation) }.encode_to_vec();
     let exchange = async {
-        let (connection, _) = dialer.dial(&gateway.address, &server_name, HELLO.into()).await?;
+        let (connection, _) = dialer.dial(address, &server_name, HELLO.into()).await?;
         let open = Open { end: Some(Bytes::new()), ..Open::new(request) };
         connection.open(open).await?.answer().await
     };

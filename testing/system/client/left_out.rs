@@ -99,6 +99,36 @@ fn o_79_a_download_that_has_no_other_gateway_goes_on_without_its_shard() {
     });
 }
 
+/// Downloads pause at the first gateway while that lacks the second shard and `others`.
+fn keep_versions_without(gateways: usize, others: &[&str]) {
+    let cluster = Cluster::builder().gateways(gateways).storage(3).catalog_shards(2);
+    Lab::run(cluster.set("keeper.grace=30s"), |lab| {
+        Runtime::new().unwrap().block_on(async {
+            let (client, body) = (client_at(lab, "gateway-0"), random_bytes(1, 8 * MIB));
+            client.create_bucket(BUCKET).await.unwrap();
+            assert_eq!(put_all(&client, &body).await, [Ok(()); NAMES]);
+            let get = async |n: usize| client.get(BUCKET, &n.to_string(), Default::default()).await;
+            let downloads = join_all((0..NAMES).map(get)).await;
+            assert_eq!(put_all(&client, &Bytes::new()).await, [Ok(()); NAMES]);
+            lab.network().partition(&["gateway-0"], &[&SECOND_SHARD, others].concat());
+            sleep(Duration::from_secs(70)).await;
+            for download in downloads {
+                assert!(download.unwrap().bytes().await.unwrap() == body);
+            }
+        });
+    });
+}
+
+#[test]
+fn p4_d_a_keeper_renews_versions_for_the_only_gateway_while_that_lacks_their_shard() {
+    keep_versions_without(1, &[]);
+}
+
+#[test]
+fn p4_d_another_gateway_renews_versions_for_one_that_lacks_their_shard_and_the_keepers() {
+    keep_versions_without(2, &["keeper-0", "keeper-1"]);
+}
+
 #[test]
 fn o_141_a_gateway_that_alone_lacks_the_root_adds_nothing_under_a_quota() {
     with_two_shards(async |lab, _, own, _| {

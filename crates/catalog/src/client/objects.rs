@@ -3,8 +3,10 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use keelhaul_model::Version;
 use keelhaul_model::chunk::Layout;
+use keelhaul_model::cluster::{Renewal, Renewals};
 use keelhaul_model::defect::Defect;
 use keelhaul_model::object::{Condition, Deleted, List, ListPage, ObjectInfo};
 use parking_lot::Mutex;
@@ -77,6 +79,15 @@ impl Objects<'_> {
         let renew = RenewVersion { position: position.clone(), version: version.0 };
         let at = Destination::At(position.as_bytes());
         buckets.router.execute(at, Action::RenewVersion(renew), retry).await?.is_done().map(drop)
+    }
+
+    /// Does that for a gateway which cannot. It tries them all, whichever shards are down.
+    pub async fn renew_versions(self, renewals: Renewals) -> Result<()> {
+        let renew = async |it: Renewal| {
+            let bucket = BucketName { tenant: &it.tenant, name: &it.bucket };
+            self.renew_version(bucket, &it.name, Version(it.version)).await
+        };
+        join_all(renewals.versions.into_iter().map(renew)).await.into_iter().collect()
     }
 
     /// One page of a tenant's bucket. It fails if any shard that might contribute does.
