@@ -32,7 +32,7 @@ pub use client::handle::Catalog;
 pub use client::indexes::{Aged, Due, Expired, Indexes};
 pub use client::leadership::Leadership;
 pub use client::list::AgedPage;
-pub use client::live::{Challenge, Followable, LiveState, LiveUpload, NotFollowable};
+pub use client::live::{Answers, Challenge, Followable, LiveState, LiveUpload, NotFollowable};
 pub use client::multipart::{Assembly, MultipartName, Multiparts, Part};
 pub use client::objects::{Object, Objects};
 pub use client::purge::{Purged, Retention};

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::Either;
-use keelhaul_catalog::{BucketName, Followable, LiveState, LiveUpload, NotFollowable, Waiter};
+use keelhaul_catalog::{
+    Answers, BucketName, Followable, LiveState, LiveUpload, NotFollowable, Waiter,
+};
 use keelhaul_chunks::Tail;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
@@ -29,10 +31,6 @@ use crate::{clock, validate, wait};
 /// How soon a follower asks again for bytes of an open chunk that no node could give, unless there are
 /// news first. Shorter costs more reads while an upload is moving to another gateway.
 const RETRY_AFTER: Duration = Duration::from_millis(200);
-
-/// How long a new follower waits for an upload to answer a challenge. Longer bears a slower gateway, and
-/// keeps followers waiting for longer when a dead writer is replaced.
-const ANSWER_WITHIN: Duration = Duration::from_secs(2);
 
 /// So many followers' reads may go on above the budget's ceilings, at about 26 KiB each.
 pub(crate) const SPARE_READS: usize = 4;
@@ -95,15 +93,19 @@ async fn find(
     let mut answer_by = None;
     loop {
         let (is_last, waiting) = (Instant::now() >= until, &mut waiter);
-        let awaits_answers = answer_by.is_none_or(|it| Instant::now() < it);
+        let answers = match answer_by.is_some_and(|it| Instant::now() >= it) {
+            true => Answers::Overdue,
+            false if is_last => Answers::Presumed,
+            false => Answers::Awaited,
+        };
         let read = || async move {
             let (name, date_ms) = ((bucket, &follow.name[..]), clock::date_ms(call.gateway));
-            call.catalog().objects().followable(name, date_ms, awaits_answers, waiting).await
+            call.catalog().objects().followable(name, date_ms, answers, waiting).await
         };
         let until = match call.work(read).await? {
             Ok(found) => return Ok(found),
             Err(NotFollowable::Challenged) => {
-                *answer_by.get_or_insert(Instant::now() + ANSWER_WITHIN)
+                until.min(*answer_by.get_or_insert(Instant::now() + Answers::WITHIN))
             }
             Err(NotFollowable::Absent) if is_last => return Err(ErrorKind::NotFound.into()),
             Err(NotFollowable::Absent) => until,

@@ -57,7 +57,8 @@ impl Listing {
     pub(crate) fn new(call: Call<'_>, put: &Put, live: Live) -> Result<Self, Error> {
         let bucket = call.session.object(Verb::Write, &put.bucket, &put.name)?;
         let [tenant, bucket, name] = [bucket.tenant, bucket.name, &put.name].map(String::from);
-        let (catalog, own) = (call.catalog(), (live.writer, live.attempt));
+        let key = call.key(put.key.as_ref())?.digest();
+        let (catalog, own) = (call.catalog(), (key, live.writer, live.attempt));
         let (challenged, is_stale) = <(Arc<Notify>, Arc<AtomicBool>)>::default();
         let (signal, staleness) = (challenged.clone(), is_stale.clone());
         let watch = async move {

@@ -149,7 +149,10 @@ async fn begin(client: &Client, body: &'static [u8]) -> Upload {
 }
 
 async fn first_followed(client: &Client) -> Vec<u8> {
-    let mut follow = client.follow(BUCKET, "a", FollowOptions::default()).await.unwrap();
+    first_of(client.follow(BUCKET, "a", FollowOptions::default()).await.unwrap()).await
+}
+
+async fn first_of(mut follow: Follow) -> Vec<u8> {
     timeout(LONG, follow.next()).await.unwrap().unwrap().unwrap().to_vec()
 }
 
@@ -177,6 +180,39 @@ async fn o_163_a_rival_that_has_ended_does_not_hide_a_live_upload() {
         };
         timeout(LONG, eventually("the first is followed", is_back)).await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_163_the_latest_of_any_number_of_live_uploads_is_followed() {
+    let farm = Farm::single().await;
+    farm.put("a", &Bytes::from("old")).await;
+    let (client, mut uploads) = (&farm.client, Vec::new());
+    for number in 0..40 {
+        let options = PutOptions { condition: Some(Condition::Absent), ..live() };
+        let mut upload = client.upload(BUCKET, "a", None, options);
+        upload.write(vec![number]).await.unwrap();
+        eventually("it has begun", async || first_followed(client).await == [number]).await;
+        uploads.push((number, upload));
+    }
+    for (number, upload) in uploads.into_iter().rev() {
+        assert_eq!(first_followed(client).await, [number]);
+        assert_eq!(upload.finish().await.unwrap_err().kind(), ErrorKind::ConditionFailed);
+    }
+    assert_eq!(first_followed(client).await, b"old");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_163_a_follow_that_asks_for_no_wait_does_not_wait_for_a_resting_writer() {
+    let farm = Farm::single().await;
+    let _resting = begin(&farm.client, b"live").await;
+    farm.put("a", &Bytes::from("saved")).await;
+    // At 2 s each, they would take four times as long as they are given.
+    let follows = async {
+        for _ in 0..100 {
+            assert_eq!(first_followed(&farm.client).await, b"saved");
+        }
+    };
+    timeout(LONG, follows).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -247,7 +283,7 @@ async fn o_163_a_writer_that_rests_does_not_hide_what_was_saved_since_its_last_b
 async fn write_until_followed(client: &Client, upload: &mut Upload, start: &[u8]) {
     for _ in 0..5 {
         upload.write(&b"!"[..]).await.unwrap();
-        if first_followed(client).await.starts_with(start) {
+        if first_of(follow(client, "a", 0).await).await.starts_with(start) {
             return;
         }
     }

@@ -87,7 +87,7 @@ pub enum Space {
     OldReceipt = b'u',
     /// Suffix: the digest of the idempotency key.
     Checkpoint = b'c',
-    /// Which of a name's checkpoints are of live uploads.
+    /// Which of a name's checkpoints are of live uploads. One that is displaced has its key's digest as a suffix.
     Live = b'l',
     /// Suffix: the multipart upload's id.
     Multipart = b'm',
@@ -363,6 +363,10 @@ impl NamePosition {
 
     pub fn live(&self) -> Bytes {
         Space::Live.key(&self.0)
+    }
+
+    pub fn displaced(&self, digest: &[u8]) -> Bytes {
+        Space::Live.suffixed(&self.0, digest)
     }
 
     pub fn fence(&self, upload: UploadId) -> Bytes {

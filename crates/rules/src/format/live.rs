@@ -50,11 +50,46 @@ pub struct Interruption {
     pub may_resume: bool,
 }
 
-/// The live uploads of one name, in the order in which they began. There is no such record while there are none.
+/// The live uploads of one name. There is no such record while there are none.
 #[derive(Clone, PartialEq, Message)]
 pub struct Roster {
+    /// The latest, in the order in which they began.
     #[prost(message, repeated, tag = "5")]
     pub uploads: Vec<Listed>,
+    /// How many earlier ones are [`Displaced`].
+    #[prost(uint64, tag = "6")]
+    pub displaced: u64,
+    /// It rises whenever one of those changes in more than its stamp, so it is enough to watch the roster.
+    #[prost(uint64, tag = "7")]
+    pub revision: u64,
+    /// It rises with each write of the name.
+    #[prost(uint64, tag = "8")]
+    pub writes: u64,
+}
+
+/// A live upload that has made room in its name's roster, and has a record of its own. It is not
+/// challenged again, and shows by regular checkpoints that it is alive.
+#[derive(Clone, PartialEq, Message)]
+pub struct Displaced {
+    #[prost(message, required, tag = "1")]
+    pub upload: Listed,
+    /// One that began later has a higher one. It is at most the roster's `revision`.
+    #[prost(uint64, tag = "2")]
+    pub rank: u64,
+    /// The roster's, when `upload` was recorded.
+    #[prost(uint64, tag = "3")]
+    pub writes: u64,
+}
+
+impl Displaced {
+    /// The upload as `roster` would list it.
+    pub fn as_of(self, roster: &Roster) -> Listed {
+        let Self { upload, writes, .. } = self;
+        match writes < roster.writes {
+            true => Listed { is_overtaken: true, is_stale: true, ..upload },
+            false => upload,
+        }
+    }
 }
 
 /// A live upload in its name's roster. It is there only while it has a checkpoint.
@@ -88,4 +123,7 @@ pub struct Listed {
     /// That of its checkpoint.
     #[prost(message, required, tag = "10")]
     pub stamp_ms: Stamp,
+    /// Since when it has been challenged.
+    #[prost(message, required, tag = "11")]
+    pub challenged_ms: Stamp,
 }

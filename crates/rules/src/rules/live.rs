@@ -13,11 +13,11 @@ use bytes::Bytes;
 use super::view::View;
 use crate::format::commands::Intent;
 use crate::format::keys::NamePosition;
-use crate::format::live::{Listed, Roster};
+use crate::format::live::{Displaced, Listed, Roster};
 use crate::format::records::{Progress, Receipt};
 use crate::{Error, Result};
 
-/// More lets more rivals be found, and makes each one's start and end cost more checkpoints.
+/// More lets more rivals be found in one read, and makes each one's start and end cost more checkpoints.
 const MAX_LISTED: usize = 16;
 
 /// Whether `next` has been overtaken by `old`, which the same attempt holds.
@@ -54,23 +54,36 @@ pub(super) fn publish(
         stamp_ms: next.stamp_ms,
         ..Listed::default()
     };
-    edit_roster(view, at, |uploads| {
+    let renewed = |old: &Listed| Listed {
+        is_overtaken: old.is_overtaken,
+        is_stale: old.is_stale && !live.has_grown,
+        ..own.clone()
+    };
+    edit_roster(view, at, |view, roster| {
         if earlier.is_none() {
-            uploads.retain(|it| it.key != own.key);
-            if uploads.len() >= MAX_LISTED {
-                let stopped = uploads.iter().position(|it| it.interruption.is_some());
-                let silent = uploads.iter().position(|it| it.is_challenged);
-                uploads.remove(stopped.or(silent).unwrap_or(0));
+            strike(view, at, roster, &digest);
+            roster.uploads.push(own.clone());
+            if roster.uploads.len() > MAX_LISTED {
+                (roster.displaced, roster.revision) = (roster.displaced + 1, roster.revision + 1);
+                // It has owed no regular checkpoints so far.
+                let upload = Listed { stamp_ms: view.stamp_ms(), ..roster.uploads.remove(0) };
+                let (key, rank, writes) =
+                    (at.displaced(&upload.key), roster.revision, roster.writes);
+                view.put(key, &Displaced { upload, rank, writes });
             }
-            challenge(uploads);
-            uploads.push(own);
-        } else if let Some(listed) = uploads.iter_mut().find(|it| it.key == own.key) {
-            let is_stale = listed.is_stale && !live.has_grown;
-            *listed = Listed { is_overtaken: listed.is_overtaken, is_stale, ..own };
-        } else if uploads.len() < MAX_LISTED {
-            // The name may have been written while it was not listed.
-            uploads.insert(0, Listed { is_stale: true, ..own });
+        } else if let Some(listed) = roster.uploads.iter_mut().find(|it| it.key == own.key) {
+            *listed = renewed(listed);
+        } else {
+            let record = view.get::<Displaced>(&at.displaced(&digest))?;
+            roster.displaced += u64::from(record.is_none());
+            // Format 3 kept nothing of such an upload, and the name may have been written since.
+            let forgotten = (0, Listed { is_stale: true, ..Listed::default() });
+            let (rank, old) = record.map_or(forgotten, |it| (it.rank, it.as_of(roster)));
+            let upload = renewed(&old);
+            roster.revision += u64::from(upload != Listed { stamp_ms: upload.stamp_ms, ..old });
+            view.put(at.displaced(&digest), &Displaced { upload, rank, writes: roster.writes });
         }
+        Ok(())
     })
 }
 
@@ -84,36 +97,45 @@ pub(super) fn withdraw(
     if progress.live.is_none() {
         return Ok(());
     }
-    edit_roster(view, at, |uploads| {
-        uploads.retain(|it| it.key != digest);
-        challenge(uploads);
+    edit_roster(view, at, |view, roster| {
+        strike(view, at, roster, digest);
+        Ok(())
     })
 }
 
 /// Must go with any change of the name's current version. A rule does not read its own changes, so this
 /// comes after a withdrawal, and repeats it.
 pub(super) fn overtake(view: &mut View<'_>, intent: &Intent) -> Result<()> {
-    edit_roster(view, &intent.position, |uploads| {
-        uploads.retain(|it| *it.key != intent.key.digest());
-        uploads.iter_mut().for_each(|it| (it.is_overtaken, it.is_stale) = (true, true));
-        challenge(uploads);
+    edit_roster(view, &intent.position, |view, roster| {
+        strike(view, &intent.position, roster, &intent.key.digest());
+        roster.uploads.iter_mut().for_each(|it| (it.is_overtaken, it.is_stale) = (true, true));
+        roster.writes += 1;
+        Ok(())
     })
 }
 
-fn challenge(uploads: &mut [Listed]) {
-    uploads.iter_mut().for_each(|upload| upload.is_challenged = true);
+/// Forgets the upload whose key has this digest, if there is one, and challenges the others.
+fn strike(view: &mut View<'_>, at: &NamePosition, roster: &mut Roster, digest: &[u8]) {
+    roster.uploads.retain(|it| it.key != digest);
+    if roster.displaced > 0 && view.has(&at.displaced(digest)) {
+        view.remove(at.displaced(digest));
+        roster.displaced -= 1;
+    }
+    for upload in roster.uploads.iter_mut().filter(|it| !it.is_challenged) {
+        (upload.is_challenged, upload.challenged_ms) = (true, view.stamp_ms());
+    }
 }
 
 /// It writes only a change, since each write wakes those who watch the roster.
 fn edit_roster(
     view: &mut View<'_>,
     at: &NamePosition,
-    edit: impl FnOnce(&mut Vec<Listed>),
+    edit: impl FnOnce(&mut View<'_>, &mut Roster) -> Result<()>,
 ) -> Result<()> {
     let old = view.get::<Roster>(&at.live())?;
     let mut roster = old.clone().unwrap_or_default();
-    edit(&mut roster.uploads);
-    match Some(roster).filter(|it| !it.uploads.is_empty()) {
+    edit(view, &mut roster)?;
+    match Some(roster).filter(|it| !it.uploads.is_empty() || it.displaced > 0) {
         new if new == old => {}
         Some(roster) => view.put(at.live(), &roster),
         None => view.remove(at.live()),
