@@ -1,7 +1,7 @@
 //! Operators' requests. A gateway answers those about itself, and relays the rest to a keeper.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +18,7 @@ use keelhaul_node::document::{self, stream_error};
 use prost::Message;
 use tokio::time::timeout;
 
+use crate::admission::Admission;
 use crate::call::{Answer, Call, gone};
 use crate::timers::PEER_TIMEOUT;
 use crate::without_map::OwnReport;
@@ -28,6 +29,8 @@ use crate::{body, observe, policy, revoking, validate};
 const KEEPER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPORT_BYTES: usize = 2 << 20;
 const VIEW_WORKING_BYTES: u64 = 512 << 10;
+/// So much of a roster, or some 500 nodes, is paid for with its request, which does not give its size.
+pub(crate) const USUAL_ROSTER_BYTES: u64 = 64 << 10;
 
 pub(crate) async fn status(call: Call<'_>) -> Answer {
     check_token(call)?;
@@ -63,14 +66,19 @@ pub(crate) async fn view(call: Call<'_>, request: AdminView) -> Answer {
     .await
 }
 
-pub(crate) async fn apply(call: Call<'_>, request: AdminApply) -> Answer {
+pub(crate) async fn apply(call: Call<'_>, admission: Admission, request: AdminApply) -> Answer {
     check_token(call)?;
     let node = &call.gateway.node;
     if request.cluster_id != node.cluster_id() {
         return Err(Error::new(ErrorKind::Invalid, "that roster is for another cluster"));
     }
-    let roster =
-        document::receive_charging(call.stream, MAX_ROSTER_BYTES, |it| call.hold(it)).await?;
+    let prepaid = AtomicU64::new(USUAL_ROSTER_BYTES);
+    let pay = move |bytes: u64| {
+        let covered = bytes.min(prepaid.load(Relaxed));
+        prepaid.fetch_sub(covered, Relaxed);
+        admission.hold(call, bytes - covered)
+    };
+    let roster = document::receive_charging(call.stream, MAX_ROSTER_BYTES, pay).await?;
     if roster.is_empty() {
         return Err(Error::new(ErrorKind::Invalid, "there is no roster"));
     }

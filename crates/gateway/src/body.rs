@@ -129,7 +129,7 @@ pub(crate) async fn send_report(
     let working_memory = call.take(memory, working_bytes).await?;
     let report = make.await?;
     let sent = document::send(call.stream, &report);
-    if call.hold(report.capacity() as u64).is_err() {
+    if !call.try_hold(report.capacity() as u64) {
         return until_overdue(sent, sleep(SLOW_CLIENT)).await;
     }
     drop(working_memory);

@@ -83,9 +83,11 @@ impl Call<'_> {
         UploadId { started_ms: clock::date_ms(self.gateway), random: rand::random() }
     }
 
-    /// Charges for `bytes` more until the request ends, as far as its slot does not cover them.
-    pub(crate) fn hold(self, bytes: u64) -> Result<(), Error> {
-        self.footprint.grow(bytes, |uncovered| self.charge(uncovered))
+    /// Charges for `bytes` more until the request ends, as far as its slot does not cover them. Says whether
+    /// it could. Only an [`Admission`](crate::admission::Admission) may refuse the request if not.
+    #[must_use]
+    pub(crate) fn try_hold(self, bytes: u64) -> bool {
+        self.footprint.grow(bytes, |uncovered| self.try_charge(uncovered)).is_some()
     }
 
     /// Runs a step that waits only for other nodes, in memory that is charged for as long as it takes.
@@ -100,10 +102,9 @@ impl Call<'_> {
         self.stream.charge_work(WORK_BYTES)
     }
 
-    /// Charges for `bytes` until the result is dropped.
-    pub(crate) fn charge(self, bytes: u64) -> Result<Charge, Error> {
-        let refusal = || Error::new(ErrorKind::Busy, "there is no memory for this request");
-        self.stream.try_charge(bytes).ok_or_else(refusal)
+    /// Charges for `bytes` until the result is dropped, if there is room.
+    pub(crate) fn try_charge(self, bytes: u64) -> Option<Charge> {
+        self.stream.try_charge(bytes)
     }
 
     /// Refuses a new request whose tenant has a standing queue for `memory` (O-76).

@@ -239,7 +239,7 @@ impl<'a> Checkpoints<'a> {
     fn pay_for_layout(&mut self, writer: &mut Writer) {
         let extents = MAX_EXTENTS.min(writer.saved().layout.extents.len() + 2);
         let unpaid = extents.saturating_sub(self.charged_extents.into());
-        if unpaid > 0 && self.call.hold(unpaid as u64 * BYTES_PER_EXTENT).is_ok() {
+        if unpaid > 0 && self.call.try_hold(unpaid as u64 * BYTES_PER_EXTENT) {
             self.charged_extents = extents as u16;
         }
         writer.limit_extents(self.charged_extents.into());
@@ -276,7 +276,7 @@ impl<'a> Checkpoints<'a> {
 /// Pays for the layout that `writer` was resumed with, or else folds it to what a slot pays for.
 pub(crate) async fn pay_for_first_layout(call: Call<'_>, writer: &mut Writer) -> Result<(), Error> {
     let unpaid = writer.saved().layout.extents.len().saturating_sub(FEWEST_EXTENTS);
-    if unpaid > 0 && call.hold(unpaid as u64 * BYTES_PER_EXTENT).is_err() {
+    if unpaid > 0 && !call.try_hold(unpaid as u64 * BYTES_PER_EXTENT) {
         Box::pin(writer.fold_to(FEWEST_EXTENTS)).await?;
     }
     Ok(())

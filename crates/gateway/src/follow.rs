@@ -22,9 +22,10 @@ use prost::Message;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
+use crate::admission::Admission;
 use crate::call::{Answer, Call, encode, gone};
 use crate::cpu_queue::Step;
-use crate::relay::{self, Means, News, Placed, Relay, Source, Subject};
+use crate::relay::{self, Means, News, Payment, Placed, Relay, Source, Subject};
 use crate::renewal::Reading;
 use crate::{clock, validate, wait};
 
@@ -37,9 +38,9 @@ pub(crate) const SPARE_READS: usize = 4;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
-pub(crate) async fn follow(call: Call<'_>, follow: Follow) -> Answer {
+pub(crate) async fn follow(call: Call<'_>, admission: Admission, follow: Follow) -> Answer {
     let bucket = call.0.session.object(Verb::Read, &follow.bucket, &follow.name)?;
-    let mut follower = Box::pin(Follower::start(call, bucket, &follow)).await?;
+    let mut follower = Box::pin(Follower::start(call, admission, bucket, &follow)).await?;
     let source = loop {
         let source = follower.source().await?;
         if source.object.is_some() {
@@ -85,11 +86,13 @@ struct Ticket {
 /// What the request is to read, once there is something.
 async fn find(
     call: Call<'_>,
+    admission: &Admission,
     bucket: BucketName<'_>,
     follow: &Follow,
 ) -> Result<Followable, Error> {
     let until = wait::end_of_wait(call, follow.wait_ms)?;
-    let (_charge, mut waiter) = (call.charge(2 * Waiter::BYTES)?, Waiter::default());
+    let (_charge, mut waiter) =
+        (admission.require(call.try_charge(2 * Waiter::BYTES))?, Waiter::default());
     let mut answer_by = None;
     loop {
         let (is_last, waiting) = (Instant::now() >= until, &mut waiter);
@@ -137,6 +140,7 @@ async fn find_again(
 
 fn join_relay(
     call: Call<'_>,
+    admission: &Admission,
     bucket: BucketName<'_>,
     name: &str,
     upload: LiveUpload,
@@ -144,7 +148,7 @@ fn join_relay(
     let (tenant, gateway) = (bucket.tenant, call.gateway);
     let subject =
         Subject { tenant: tenant.into(), bucket: bucket.name.into(), name: name.into(), upload };
-    gateway.relays.join(subject, || Means {
+    gateway.relays.join(subject, admission, || Means {
         catalog: call.catalog(),
         storage: gateway.storage.for_request(*call.context, Default::default()),
         account: gateway.node.budget().account(tenant),
@@ -164,24 +168,30 @@ struct Follower<'a> {
 
 impl<'a> Follower<'a> {
     /// Finds what to follow, and sends the HEAD.
-    async fn start(call: Call<'a>, bucket: BucketName<'_>, follow: &Follow) -> Result<Self, Error> {
+    async fn start(
+        call: Call<'a>,
+        admission: Admission,
+        bucket: BucketName<'_>,
+        follow: &Follow,
+    ) -> Result<Self, Error> {
         if call.stream.is_in_reserved_slot() {
             return Err(validate::invalid("a follow may not use a reserved slot"));
         }
         let found = match follow.upload.is_empty() {
-            true => find(call, bucket, follow).await?,
+            true => find(call, &admission, bucket, follow).await?,
             false => find_again(call, bucket, follow).await?,
         };
         let small_account = call.stream.small_account();
         let (ticket, news, relay) = match found {
             Followable::Upload(upload) => {
-                let relay = join_relay(call, bucket, &follow.name, upload)?;
+                let relay = join_relay(call, &admission, bucket, &follow.name, upload)?;
                 let ticket = Ticket { key: upload.key.into(), id: upload.id, ..Ticket::default() };
                 (ticket, relay.news.clone(), Some(relay))
             }
             Followable::Object(object) => {
                 let (version, checksum) = (object.info.version, object.info.checksum);
-                let source = Source::new(LiveState::Committed(*object), None, &small_account)?;
+                let payment = &mut Payment::Due(admission.delegate());
+                let source = Source::new(LiveState::Committed(*object), payment, &small_account)?;
                 (Ticket { version, checksum, ..Ticket::default() }, relay::final_news(source), None)
             }
         };
@@ -200,7 +210,7 @@ impl<'a> Follower<'a> {
             metadata,
             object,
         });
-        call.hold(head.len() as u64)?;
+        admission.hold(call, head.len() as u64)?;
         call.stream.send_head(head);
         call.activity.located(&follower.small_account);
         Ok(follower)
@@ -294,7 +304,7 @@ impl<'a> Follower<'a> {
                 news.recent_from(next.offset).map_while(|it| Some(copy(it, next, lease.page()?)));
             return Ok(copies.collect());
         }
-        let _memory = match call.charge(source.reading_bytes()).ok() {
+        let _memory = match call.try_charge(source.reading_bytes()) {
             Some(charge) => Either::Left(charge),
             None => Either::Right(Box::pin(spare_read(call)).await?),
         };

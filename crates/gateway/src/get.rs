@@ -15,6 +15,7 @@ use keelhaul_node::token::Verb;
 use keelhaul_queue::RequestContext;
 use prost::Message;
 
+use crate::admission::Admission;
 use crate::call::{Answer, Call, encode, gone};
 use crate::cpu_queue::Step;
 use crate::renewal::{Reading, keep_despite};
@@ -29,13 +30,13 @@ const READS_PAID_AT_ONCE: u32 = 8;
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
-pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
+pub(crate) async fn get(call: Call<'_>, admission: Admission, get: Get) -> Answer {
     let find = || async {
         let guess = guess(call, &get);
         let (name, version) = ((&*get.bucket, &*get.name), (get.version, get.version_id));
         find(call, name, version, get.condition).await.map(|object| (object, guess))
     };
-    let start = Box::pin(Download::start(call, call.work(find).await?, &get));
+    let start = Box::pin(Download::start(call, admission, call.work(find).await?, &get));
     let (mut download, reading) = start.await?;
     download.run_on(&reading).await
 }
@@ -52,8 +53,14 @@ fn guess(call: Call<'_>, get: &Get) -> Option<Guess> {
 }
 
 /// Sends an object that has been found already.
-pub(crate) async fn send(call: Call<'_>, object: Object, get: &Get) -> Answer {
-    let (mut download, reading) = Box::pin(Download::start(call, (object, None), get)).await?;
+pub(crate) async fn send(
+    call: Call<'_>,
+    admission: Admission,
+    object: Object,
+    get: &Get,
+) -> Answer {
+    let (mut download, reading) =
+        Box::pin(Download::start(call, admission, (object, None), get)).await?;
     download.run_on(&reading).await
 }
 
@@ -121,6 +128,7 @@ struct Download<'a> {
 impl<'a> Download<'a> {
     async fn start(
         call: Call<'a>,
+        admission: Admission,
         (object, guess): (Object, Option<Guess>),
         get: &'a Get,
     ) -> Result<(Self, Reading<'a>), Error> {
@@ -128,7 +136,7 @@ impl<'a> Download<'a> {
         call.activity.reads(info.version);
         let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
         // The description is held decoded until the head is made, and then as the head.
-        call.hold(3 * info.encoded_len() as u64 + Reader::layout_bytes(&layout))?;
+        admission.hold(call, 3 * info.encoded_len() as u64 + Reader::layout_bytes(&layout))?;
         // A small part of a large object is a small operation.
         let priority = Priority::of_size(end - start);
         let is_small = priority.is_small();

@@ -10,6 +10,7 @@
 mod access;
 mod access_log;
 mod admin;
+mod admission;
 mod body;
 mod call;
 mod callers;

@@ -33,13 +33,9 @@ const RESUME_PATIENCE: Duration = Duration::from_secs(30);
 /// How long followers wait for a writer that has cancelled. An older client does so to move to another gateway.
 const CANCEL_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Checks a put that may be live, and charges for what it will then hold.
-pub(crate) fn admit(call: Call<'_>, put: &Put) -> Result<(), Error> {
-    match (put.live, &put.part) {
-        (0, _) => Ok(()),
-        (_, Some(_)) => Err(validate::invalid("a part cannot be live")),
-        (_, None) => call.hold((LIVE_BYTES + 2 * put.encoded_len()) as u64),
-    }
+/// What a put holds for being live.
+pub(crate) fn price(put: &Put) -> u64 {
+    if put.live == 0 { 0 } else { (LIVE_BYTES + 2 * put.encoded_len()) as u64 }
 }
 
 /// What a live upload's checkpoints have besides.

@@ -5,7 +5,7 @@
 //!
 //! - Long names, much metadata or the layout of a very large object are held for as long as the
 //!   client likes. They are charged to the request's tenant first, and if that is refused, the request
-//!   ends as `Busy`. It does not wait, because requests that each hold a slot and wait for more could
+//!   is not [admitted](crate::admission). It does not wait, because requests that each hold a slot and wait for more could
 //!   wait for one another for ever.
 //! - A lookup or a commit holds its futures and messages only until other nodes have answered. That
 //!   memory always comes back, so a request waits for it, and is never refused.
@@ -38,8 +38,8 @@ impl Footprint {
     pub(crate) fn grow(
         &self,
         bytes: u64,
-        charge: impl FnOnce(u64) -> Result<Charge, Error>,
-    ) -> Result<(), Error> {
+        charge: impl FnOnce(u64) -> Option<Charge>,
+    ) -> Option<()> {
         let (held, charges) = &mut *self.0.lock();
         let uncovered = (*held + bytes).saturating_sub(INCLUDED_BYTES.max(*held));
         if uncovered > 0 {
@@ -47,7 +47,7 @@ impl Footprint {
             charges.push(charge(uncovered)?);
         }
         *held += bytes;
-        Ok(())
+        Some(())
     }
 }
 

@@ -84,7 +84,8 @@ pub(crate) async fn list(call: Call<'_>, list: ListMultiparts) -> Answer {
     )?;
     let list = &list;
     let tenant = call.session.bucket(Verb::List, &list.bucket, &list.prefix)?.tenant;
-    let working_memory = || async { call.charge(UPLOAD_PAGE_BYTES) };
+    call.admit_to(&call.gateway.memory.lists)?;
+    let working_memory = || call.take(&call.gateway.memory.lists, UPLOAD_PAGE_BYTES);
     body::send_list(call, working_memory, UPLOAD_LIST_BYTES, |bytes| async move {
         let mut page = call.catalog().multiparts().list(tenant, list).await?;
         if body::cut_short(&mut page.uploads, bytes) {
@@ -103,9 +104,9 @@ pub(crate) async fn complete(call: Call<'_>, complete: CompleteMultipart) -> Ans
 
 /// Pays for reading `wanted` parts at once if it can, and says how many may be.
 fn memory_for_parts(call: Call<'_>, wanted: u32) -> (Option<Charge>, u32) {
-    match call.charge(u64::from(wanted) * PART_BYTES) {
-        Ok(charge) => (Some(charge), wanted),
-        Err(_) => (None, wanted.min(FEW_PARTS)),
+    match call.try_charge(u64::from(wanted) * PART_BYTES) {
+        Some(charge) => (Some(charge), wanted),
+        None => (None, wanted.min(FEW_PARTS)),
     }
 }
 

@@ -118,7 +118,8 @@ pub(crate) async fn delete_bucket(call: Call<'_>, delete: DeleteBucket) -> Answe
 pub(crate) async fn list_buckets(call: Call<'_>, list: ListBuckets) -> Answer {
     validate::at_most("start_after", list.start_after.len(), MAX_NAME_BYTES)?;
     let claims = &call.session.pass.claims;
-    let working_memory = || async { call.charge(BUCKET_PAGE_WORKING_BYTES) };
+    call.admit_to(&call.gateway.memory.settings)?;
+    let working_memory = || call.take(&call.gateway.memory.settings, BUCKET_PAGE_WORKING_BYTES);
     body::send_list(call, working_memory, BUCKET_PAGE_BYTES, |bytes| async move {
         let mut start_after = list.start_after;
         loop {

@@ -28,7 +28,7 @@ const FOR_KEEPERS: u64 = (LINKS_TO_KEEPERS as u64 + 1) * CONNECTION_BYTES - 16 *
 pub(crate) struct OwnMemory {
     /// For lists of objects, and pages of feeds.
     pub(crate) lists: WorkingMemory,
-    /// For buckets' settings, which need only the root shard. Lists may all be waiting for another.
+    /// For buckets' settings and lists of buckets, which need only the root shard. Lists may all be waiting for another.
     pub(crate) settings: WorkingMemory,
     /// For status reports, which may wait long for a keeper.
     pub(crate) status: WorkingMemory,

@@ -121,7 +121,7 @@ async fn is_slow(call: Call<'_>, put: &Put) -> bool {
 /// attempt has taken over, the wait is for a client, and the tenant must pay for it instead.
 async fn commit(call: Call<'_>, write: &Write, body: Body, work: (Charge, Naming)) -> Answer {
     let mut work = Some(work);
-    let may_wait = move || call.hold(WORK_BYTES).map(|()| drop(work.take())).is_ok();
+    let may_wait = move || call.try_hold(WORK_BYTES).then(|| drop(work.take())).is_some();
     Ok(encode(&write.describe(write.commit_unless_overtaken(body, may_wait).await?)))
 }
 
@@ -228,7 +228,9 @@ async fn begin(
 ) -> Result<Write, Error> {
     validate::metadata(put.metadata.as_ref())?;
     validate::object_size(put.size.unwrap_or(0))?;
-    live::admit(call, put)?;
+    if put.live != 0 && put.part.is_some() {
+        return Err(validate::invalid("a part cannot be live"));
+    }
     let request = WriteRequest {
         bucket: call.session.object(Verb::Write, &put.bucket, &put.name)?,
         name: &put.name,

@@ -68,7 +68,8 @@ pub(crate) fn explain<T>(
 pub(crate) async fn list_usage(call: Call<'_>, list: ListUsage) -> Answer {
     validate::at_most("start_after", list.start_after.len(), MAX_NAME_BYTES)?;
     let claims = &call.session.pass.claims;
-    let working_memory = || async { call.charge(PAGE_WORKING_BYTES) };
+    call.admit_to(&call.gateway.memory.lists)?;
+    let working_memory = || call.take(&call.gateway.memory.lists, PAGE_WORKING_BYTES);
     body::send_list(call, working_memory, PAGE_BYTES, |bytes| async move {
         let (map, mut start_after) = (call.catalog().refresh_map().await?, list.start_after);
         let quota_of = |bucket: &str| {

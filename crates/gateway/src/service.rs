@@ -16,9 +16,10 @@ use prost::Message;
 use tracing::Instrument;
 
 use crate::access_log::{self, Entry};
+use crate::admission::Admission;
 use crate::call::{Answer, Call, CallParts, encode};
 use crate::cpu_queue::Step;
-use crate::memory::{Footprint, REQUEST_EXPANSION, WORK_BYTES};
+use crate::memory::Footprint;
 use crate::metrics::{Activity, Kind, Metrics};
 
 use crate::clock::Reading;
@@ -35,9 +36,6 @@ const MAX_WELCOME_BYTES: usize = keelhaul_mux::MAX_MESSAGE - 1024;
 
 /// For each connection that asks. With this many, a put that waits for a disk holds up no get.
 const RESERVED_SLOTS: u32 = 4;
-
-/// The most that a copy holds of its source: its metadata, its layout and one manifest.
-const COPY_SOURCE_BYTES: u64 = 48 << 10;
 
 /// Shorter logs more of an outage's failures, and fills the log sooner.
 const WARNING_SPACING_MS: u64 = 100;
@@ -131,7 +129,7 @@ impl Service for Gateway {
             let (context, activity, parts, mut entry);
             let footprint = Footprint::default();
             let work = {
-                let request_bytes = REQUEST_EXPANSION * request.len() as u64;
+                let request_bytes = request.len();
                 let (id, time_left_ms, via, operation) = decode(mem::take(&mut request));
                 context = context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
                 let known = operation.as_ref().ok();
@@ -147,8 +145,7 @@ impl Service for Gateway {
                     context: &context,
                 };
                 let call = Call(&parts);
-                let work = operation
-                    .and_then(|it| call.hold(request_bytes).and_then(|()| dispatch(call, it)));
+                let work = operation.and_then(|it| dispatch(call, it, request_bytes));
                 let work = work.unwrap_or_else(|error| ready(Err(error)).boxed());
                 // Even a disabled span would make every parked stream larger.
                 let span = context.debug_span();
@@ -223,10 +220,12 @@ fn decode(request: Bytes) -> (u64, u32, Option<Box<Via>>, Result<Operation, Erro
     }
 }
 
-/// Each operation's future is boxed, so that a parked stream pays only for its own. The common ones,
-/// and those that wait or belong to an upload, take their working memory only while they need it.
-/// The rest are charged at once.
-fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer>, Error> {
+/// Each operation's future is boxed, so that a parked stream pays only for its own.
+fn dispatch(
+    call: Call<'_>,
+    operation: Operation,
+    request_bytes: usize,
+) -> Result<BoxFuture<'_, Answer>, Error> {
     if call.session.pass.is_for_operator && !matches!(call.activity.kind(), Kind::Admin) {
         return Err(validate::invalid("this connection is only for an operator's requests"));
     }
@@ -235,19 +234,12 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
     if !takes_body && !call.stream.decline_body() {
         return Err(validate::invalid("this request has no body"));
     }
-    match operation {
-        Operation::Put(_) | Operation::Get(_) | Operation::Head(_) | Operation::Delete(_) => {}
-        Operation::Watch(_) | Operation::Follow(_) | Operation::Probe(_) => {}
-        Operation::CompleteMultipart(_) | Operation::ListParts(_) => {}
-        Operation::CreateMultipart(_) | Operation::AbortMultipart(_) => {}
-        Operation::Copy(_) => call.hold(WORK_BYTES + COPY_SOURCE_BYTES)?,
-        _ => call.hold(WORK_BYTES)?,
-    }
+    let admission = Admission::begin(call, &operation, request_bytes)?;
     Ok(match operation {
         Operation::Put(put) => put::put(call, Box::new(put)).boxed(),
-        Operation::Get(get) if get.wait_ms > 0 => wait::get(call, get).boxed(),
-        Operation::Get(get) => get::get(call, get).boxed(),
-        Operation::Follow(it) => follow::follow(call, it).boxed(),
+        Operation::Get(get) if get.wait_ms > 0 => wait::get(call, admission, get).boxed(),
+        Operation::Get(get) => get::get(call, admission, get).boxed(),
+        Operation::Follow(it) => follow::follow(call, admission, it).boxed(),
         Operation::Copy(copy) => copy::copy(call, copy).boxed(),
         Operation::Head(head) => call.work(move || names::head(call, head)).boxed(),
         Operation::Probe(probe) => call.work(move || names::probe(call, probe)).boxed(),
@@ -256,7 +248,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         Operation::Set(it) => versions::set(call, it).boxed(),
         Operation::RemoveVersion(it) => versions::remove(call, it).boxed(),
         Operation::ListVersions(it) => versions::list(call, it).boxed(),
-        Operation::Watch(watch) => wait::watch(call, watch).boxed(),
+        Operation::Watch(watch) => wait::watch(call, admission, watch).boxed(),
         Operation::CreateBucket(create) => names::create_bucket(call, create).boxed(),
         Operation::DeleteBucket(delete) => names::delete_bucket(call, delete).boxed(),
         Operation::ConfigureBucket(it) => settings::configure(call, it).boxed(),
@@ -273,7 +265,7 @@ fn dispatch(call: Call<'_>, operation: Operation) -> Result<BoxFuture<'_, Answer
         Operation::AdminStatus(_) => admin::status(call).boxed(),
         Operation::AdminView(view) => admin::view(call, view).boxed(),
         Operation::AdminPolicy(it) => admin::policy(call, it).boxed(),
-        Operation::AdminApply(apply) => admin::apply(call, apply).boxed(),
+        Operation::AdminApply(apply) => admin::apply(call, admission, apply).boxed(),
     })
 }
 

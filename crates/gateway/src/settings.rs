@@ -32,7 +32,7 @@ const MAX_RECORD_BYTES: usize = 64 << 10;
 const REMEMBERED_CALLS: usize = 64;
 
 /// The record, its encoding, and as many lifecycle rules as one request can set.
-const WORKING_BYTES: u64 = 3 * MAX_RECORD_BYTES as u64;
+pub(crate) const WORKING_BYTES: u64 = 3 * MAX_RECORD_BYTES as u64;
 
 /// Tenants must leave an operator the room to revoke their tokens.
 pub(crate) const MAX_POLICY_BYTES: usize = policy::MAX_POLICY_BYTES / 2;
@@ -67,7 +67,6 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         return send_settings(call, catalog, bucket).await;
     }
     let revision = request.revision.ok_or_else(|| invalid("a change needs a revision"))?;
-    call.hold(WORKING_BYTES)?;
     let (mut is_of_map, mut is_of_log, mut is_of_ranges) = (false, false, false);
     for change in &changes {
         match change {

@@ -13,25 +13,31 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 use tokio::time::{Instant, sleep_until};
 
+use crate::admission::Admission;
 use crate::body::ListBody;
 use crate::call::{Answer, Call, gone};
 use crate::cpu_queue::Step;
 use crate::{get, validate};
 
 /// A get that waits for its name to exist (O-100).
-pub(crate) async fn get(call: Call<'_>, get: Get) -> Answer {
-    let object = Box::pin(wait_for_object(call, &get)).await?;
+pub(crate) async fn get(call: Call<'_>, admission: Admission, get: Get) -> Answer {
+    let object = Box::pin(wait_for_object(call, &admission, &get)).await?;
     get::check(get.condition, &object)?;
-    Box::pin(get::send(call, object, &get)).await
+    Box::pin(get::send(call, admission, object, &get)).await
 }
 
-async fn wait_for_object(call: Call<'_>, get: &Get) -> Result<Object, Error> {
+async fn wait_for_object(
+    call: Call<'_>,
+    admission: &Admission,
+    get: &Get,
+) -> Result<Object, Error> {
     let bucket = call.session.object(Verb::Read, &get.bucket, &get.name)?;
     if get.version.or(get.version_id).is_some() {
         return Err(validate::invalid("a get cannot wait for a version"));
     }
     let until = end_of_wait(call, get.wait_ms)?;
-    let (_charge, mut waiter) = (call.charge(Waiter::BYTES)?, Waiter::default());
+    let (_charge, mut waiter) =
+        (admission.require(call.try_charge(Waiter::BYTES))?, Waiter::default());
     loop {
         let (is_last, following) = (Instant::now() >= until, &mut waiter);
         let find = || async move {
@@ -46,7 +52,7 @@ async fn wait_for_object(call: Call<'_>, get: &Get) -> Result<Object, Error> {
 }
 
 /// Sends the next page of a feed, once it has a change or the wait is over (O-104).
-pub(crate) async fn watch(call: Call<'_>, watch: Watch) -> Answer {
+pub(crate) async fn watch(call: Call<'_>, admission: Admission, watch: Watch) -> Answer {
     let Watch { bucket, prefix, from, wait_ms } = watch;
     validate::at_most("the prefix", prefix.len(), MAX_NAME_BYTES)?;
     let bucket = call.session.bucket(Verb::List, &bucket, &prefix)?;
@@ -57,7 +63,7 @@ pub(crate) async fn watch(call: Call<'_>, watch: Watch) -> Answer {
         let _working_memory = call.take(memory, FeedReader::READ_BYTES).await?;
         Box::pin(call.catalog().feeds().open(bucket, prefix, from.as_ref())).await?
     };
-    let charge = call.charge(reader.waiting_bytes())?;
+    let charge = admission.end_with(call.try_charge(reader.waiting_bytes()))?;
     loop {
         if let Some(sent) = Box::pin(send_changes(call, &mut reader, until)).await? {
             drop((reader, charge));

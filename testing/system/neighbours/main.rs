@@ -4,6 +4,7 @@
 
 mod cores;
 mod draining;
+mod filling;
 mod full;
 mod memory;
 mod parked;
@@ -11,3 +12,5 @@ mod peer;
 mod rude;
 mod slots;
 mod strangers;
+mod unread;
+mod verbs;

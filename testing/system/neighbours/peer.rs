@@ -103,14 +103,17 @@ pub(crate) fn get(name: &str) -> Get {
     Get { bucket: BUCKET.into(), name: name.into(), ..Get::default() }
 }
 
-/// A put of unknown size. Each attempt at it goes on from the last checkpoint.
-pub(crate) fn put(name: &str) -> Put {
-    let key = Some(IdempotencyKey {
+pub(crate) fn new_key() -> Option<IdempotencyKey> {
+    Some(IdempotencyKey {
         id: random_bytes(rand::random(), 16).into(),
         issued_ms: 0,
         ..Default::default()
-    });
-    Put { bucket: BUCKET.into(), name: name.into(), key, resume: true, ..Put::default() }
+    })
+}
+
+/// A put of unknown size. Each attempt at it goes on from the last checkpoint.
+pub(crate) fn put(name: &str) -> Put {
+    Put { bucket: BUCKET.into(), name: name.into(), key: new_key(), resume: true, ..Put::default() }
 }
 
 pub(crate) struct Upload {

@@ -18,9 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 
 pub(crate) use self::news::News;
-pub(crate) use self::source::{Placed, Source};
+pub(crate) use self::source::{Payment, Placed, Source};
 use self::task::Task;
 pub(crate) use self::task::{Means, Subject};
+use crate::admission::Admission;
 
 /// Its task, its subscription, and its requests to the catalog and to three storage nodes.
 const RELAY_BYTES: u64 = 32 << 10;
@@ -43,6 +44,7 @@ impl Relays {
     pub(crate) fn join(
         &self,
         subject: Subject,
+        admission: &Admission,
         means: impl FnOnce() -> Means,
     ) -> Result<Arc<Relay>, Error> {
         // Declared first, since dropping a relay takes the lock.
@@ -55,14 +57,15 @@ impl Relays {
             return Ok(relay.clone());
         }
         let (subject, means, wanted) = (Arc::new(subject), means(), Arc::<Notify>::default());
-        let _charge = source::charge(&means.account, RELAY_BYTES)?;
+        let _charge = admission.require(means.account.try_charge(RELAY_BYTES))?;
+        let payment = Payment::Due(admission.delegate());
         let (sender, news) = watch::channel(News::default());
         let task = Task { subject: subject.clone(), means, news: sender, wanted: wanted.clone() };
         let relay =
             Arc::new(Relay { news, wanted, subject: subject.clone(), all: self.clone(), _charge });
         all.insert(subject, Arc::downgrade(&relay));
         drop(all);
-        keelhaul_mux::task::spawn(async move { task.run().await });
+        keelhaul_mux::task::spawn(async move { task.run(payment).await });
         Ok(relay)
     }
 }

@@ -11,6 +11,8 @@ use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Charge};
 use prost::Message;
 
+use crate::admission::Admission;
+
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
 const LONGEST_LAYOUT_BYTES: usize = MAX_EXTENTS * size_of::<Extent>();
@@ -24,18 +26,23 @@ pub(crate) struct Source {
     pub(super) saved: u64,
     layout: Layout,
     unsaved: Vec<Chunk>,
-    /// An upload's first source pays for all that follow it (P5.g).
-    paid: Arc<Charge>,
+    _paid: Arc<Charge>,
+}
+
+/// An upload's first source pays for all that follow it (P5.g).
+pub(crate) enum Payment {
+    Due(Admission),
+    Made(Arc<Charge>),
 }
 
 /// A verified block, and what its checksum is bound to.
 pub(crate) type Placed = (BlockPosition, Block);
 
 impl Source {
-    /// Its memory is charged to the tenant of `account`, unless it takes the place of an `earlier` one.
+    /// Its memory is charged to the tenant of `account`, if `payment` is due.
     pub(crate) fn new(
         state: LiveState,
-        earlier: Option<&Self>,
+        payment: &mut Payment,
         account: &Account,
     ) -> Result<Self, Error> {
         let (saved, layout, live, mut object) = match state {
@@ -52,12 +59,13 @@ impl Source {
             None => 2 * LONGEST_LAYOUT_BYTES,
         };
         let bytes = (size_of::<Self>() + layouts + 2 * encoded) as u64;
-        let paid = match earlier {
-            Some(earlier) => earlier.paid.clone(),
-            None => Arc::new(charge(account, bytes)?),
+        let paid = match payment {
+            Payment::Made(paid) => paid.clone(),
+            Payment::Due(admission) => Arc::new(admission.require(account.try_charge(bytes))?),
         };
+        *payment = Payment::Made(paid.clone());
         Ok(Self {
-            paid,
+            _paid: paid,
             metadata: object.as_mut().map_or(live.metadata, |object| object.metadata.take()),
             object,
             interruption: live.interruption,
@@ -109,9 +117,4 @@ impl Source {
 
 pub(crate) fn end_of((position, block): &Placed) -> u64 {
     position.offset + block.len() as u64
-}
-
-pub(super) fn charge(account: &Account, bytes: u64) -> Result<Charge, Error> {
-    let refusal = || Error::new(ErrorKind::Busy, "there is no memory for this follow");
-    account.try_charge(bytes).ok_or_else(refusal)
 }

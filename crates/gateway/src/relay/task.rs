@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::news::{News, RECENT_BLOCKS, STEP_BLOCKS};
-use super::source::{Placed, Source};
+use super::source::{Payment, Placed, Source};
 
 /// A block is kept for between one and two of these. Longer lets slower followers share it, and
 /// holds more pages for each upload.
@@ -53,11 +53,11 @@ pub(super) struct Task {
 
 impl Task {
     /// Returns when the last follower has gone, or has been given an error.
-    pub(super) async fn run(&self) {
+    pub(super) async fn run(&self, payment: Payment) {
         let error = tokio::select! {
             biased;
             () = self.news.closed() => return,
-            Err(error) = self.relay() => error,
+            Err(error) = self.relay(payment) => error,
             () = self.forget_old_blocks() => return,
             // The upload may last for hours, and can as well be followed on another gateway.
             () = self.means.shutdown.cancelled() => ErrorKind::Draining.into(),
@@ -66,15 +66,14 @@ impl Task {
     }
 
     /// Returns once the upload has been committed.
-    async fn relay(&self) -> Result<(), Error> {
+    async fn relay(&self, mut payment: Payment) -> Result<(), Error> {
         let Subject { tenant, bucket, name, upload } = &*self.subject;
         let (bucket, objects) = (BucketName { tenant, name: bucket }, self.means.catalog.objects());
         let (mut waiter, mut tail) = (Waiter::default(), Tail::new(self.means.storage.clone()));
-        let (mut interruption, mut give_up_at, mut earlier) = (None, None, None::<Arc<Source>>);
+        let (mut interruption, mut give_up_at) = (None, None);
         loop {
             let state = Box::pin(objects.live_state((bucket, name), *upload, &mut waiter)).await?;
-            let source = Arc::new(Source::new(state, earlier.as_deref(), &self.means.account)?);
-            earlier = Some(source.clone());
+            let source = Arc::new(Source::new(state, &mut payment, &self.means.account)?);
             if source.object.is_some() {
                 // Or every follower would read the last bytes for itself, as it does if this fails.
                 while let Ok(Some(last)) = self.read_up_to(source.saved, &source, &mut tail).await
