@@ -152,7 +152,7 @@ class Crowding(RawCase):
         self.assert_holds("film", noise(2 * MIB))
 
     def test_long_lists_take_turns_for_memory(self):
-        shape = ["--gateway-s3", "--gateway-memory=256MiB", "--set=gateway.s3.memory=192MiB"]
+        shape = ["--gateway-s3", "--gateway-memory=304MiB", "--set=gateway.s3.memory=192MiB"]
         self.front = GatewayFront(self.new_cluster(*shape))
         self.s3 = self.front.client()
         self.s3.create_bucket(Bucket=self.bucket)

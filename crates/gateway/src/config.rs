@@ -1,6 +1,7 @@
 //! The gateway's config file.
 
 use keelhaul_model::units::{Size, Time};
+use keelhaul_node::machine::{self, LEAST_MEMORY, PROGRAM_MEMORY};
 use keelhaul_node::{CatalogConfig, ConfigPath};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -63,6 +64,19 @@ impl Config {
             s3: None,
             encrypted_disks: false,
         }
+    }
+
+    /// The config for a gateway that has a process to itself, whose `node.memory` must also pay for the
+    /// program (P5.l). Configs with too little for that have been valid, and so still start.
+    #[must_use]
+    pub fn less_program(mut self) -> Self {
+        match self.node.memory.unwrap_or_else(|| machine::default_budget().max(LEAST_MEMORY)) {
+            memory if memory < LEAST_MEMORY => tracing::warn!(
+                "a gateway needs {LEAST_MEMORY}, so the program's {PROGRAM_MEMORY} come on top of its {memory}"
+            ),
+            memory => self.node.memory = Some(Size(memory.0 - PROGRAM_MEMORY.0)),
+        }
+        self
     }
 
     /// Says what is wrong with it, if anything.

@@ -9,6 +9,12 @@ use keelhaul_model::units::Size;
 /// Assumed where the system will not say.
 const FALLBACK_MEMORY: Size = Size::gib(2);
 
+/// What a node's process holds beside its budget: 42 MiB of code, its threads, and its allocators' slack.
+pub const PROGRAM_MEMORY: Size = Size::mib(48);
+
+/// The least that pays for the program, and leaves a budget to work with.
+pub const LEAST_MEMORY: Size = Size::mib(64);
+
 /// The budget of a node whose config gives none: a quarter of [`memory`], from 32 MiB to 4 GiB.
 /// The rest is for the page cache, for indexes, and for whatever else shares the machine.
 pub fn default_budget() -> Size {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use keelhaul_model::ShardId;
 use keelhaul_model::units::{Rate, Size, Time};
+use keelhaul_node::machine::{LEAST_MEMORY, PROGRAM_MEMORY};
 use keelhaul_node::{ConfigPath, machine};
 use serde::{Deserialize, Serialize};
 
@@ -15,11 +16,6 @@ use crate::member::{MemberId, Settings};
 /// A folder of an earlier format gets the new number when it is opened. Format 1 has no history, the
 /// program of 2 cannot read the catalog's newer records, and 3 has no neighbours.
 const FORMAT: u32 = 4;
-
-/// What a member's process holds beside its budget: 30 MiB of code, its threads, and its allocators'
-/// slack.
-pub const PROGRAM_MEMORY: Size = Size::mib(48);
-const LEAST_MEMORY: Size = Size::mib(64);
 
 /// What raft-engine keeps for each entry of the log, in a list that may be half empty.
 const LOG_INDEX_BYTES: u64 = 96;

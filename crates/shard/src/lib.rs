@@ -27,7 +27,7 @@ use keelhaul_node::{Node, Role, Shutdown, reload};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-pub use self::config::{Config, MemberConfig, PROGRAM_MEMORY};
+pub use self::config::{Config, MemberConfig};
 pub use self::disk::RocksStore;
 use self::disk::{DiskLog, Memory};
 use self::engine::{Engine, Log, Marks};

@@ -1,5 +1,8 @@
 //! Says what cluster a test wants.
 
+use keelhaul_model::units::Size;
+use keelhaul_node::machine::{LEAST_MEMORY, PROGRAM_MEMORY};
+
 use crate::Cluster;
 
 /// Says what cluster a test wants. The defaults are those of `keelhaul cluster up`, but for
@@ -34,9 +37,12 @@ impl Builder {
         self.argument(format!("--catalog-members={count}"))
     }
 
-    /// Each gateway's budget, such as `"64MiB"`.
-    pub fn gateway_memory(self, size: &str) -> Self {
-        self.set(&format!("gateway.node.memory={size}"))
+    /// Each gateway's budget, such as `"64MiB"`. The program's memory is given besides.
+    pub fn gateway_memory(self, budget: &str) -> Self {
+        let budget: Size = budget.parse().expect("a size");
+        let whole = Size(budget.0 + PROGRAM_MEMORY.0);
+        let Size(size) = if whole < LEAST_MEMORY { budget } else { whole };
+        self.set(&format!("gateway.node.memory={size}B"))
     }
 
     /// A config field for every node of a role, such as `"keeper.grace=2s"`.

@@ -69,8 +69,12 @@ async fn farm_of(cluster: Builder, gateway_budget: usize) -> Farm {
 /// A process's resident memory, without the pages of the program's own file: no request makes more
 /// of those.
 pub(crate) fn resident(pid: i32) -> Option<usize> {
+    status_bytes(pid, "RssAnon:")
+}
+
+fn status_bytes(pid: i32, field: &str) -> Option<usize> {
     let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let line = status.lines().find(|line| line.starts_with("RssAnon:"))?;
+    let line = status.lines().find(|line| line.starts_with(field))?;
     Some(line.split_whitespace().nth(1)?.parse::<usize>().ok()? * KIB)
 }
 
@@ -150,6 +154,25 @@ async fn p5_l_stalled_gets_that_all_reach_storage_stay_within_the_budgets() {
 async fn p5_l_requests_that_wait_for_the_catalog_stay_within_the_budgets() {
     let budget = 128 * MIB;
     stall_each(&farm(budget).await, STALLED_BY_THE_CATALOG, 64, budget).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_gateways_whole_process_stays_within_its_memory() {
+    let memory = 80 * MIB;
+    let cluster = Cluster::builder().caching().gateways(1).storage(3).catalog_shards(1).busy();
+    let cluster = cluster.set(&format!("gateway.node.memory={memory}B"));
+    let farm = Farm::on(cluster.start(), |config| config.connections = 8).await;
+    let body = random_bytes(1, MIB);
+    let put_and_read = async |n: usize| {
+        farm.put(&n.to_string(), &body).await;
+        for _ in 0..4 {
+            farm.assert_holds(&n.to_string(), &body).await;
+        }
+    };
+    stream::iter(0..256).for_each_concurrent(128, put_and_read).await;
+    let peak = status_bytes(farm.cluster.node("gateway-0").pid.unwrap(), "VmHWM:").unwrap();
+    println!("it has held {} MiB", peak / MIB);
+    assert!(peak <= memory);
 }
 
 #[tokio::test(flavor = "multi_thread")]

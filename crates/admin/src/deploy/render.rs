@@ -6,8 +6,9 @@ use anyhow::{Context, ensure};
 use keelhaul_keeper::{Roster, Storage};
 use keelhaul_model::ShardId;
 use keelhaul_model::units::Size;
+use keelhaul_node::machine::PROGRAM_MEMORY;
 use keelhaul_node::{CatalogConfig, Config, ConfigPath, Role, config};
-use keelhaul_shard::{MemberConfig, PROGRAM_MEMORY};
+use keelhaul_shard::MemberConfig;
 use toml::{Table, Value};
 
 use super::{Node, Topology};
@@ -230,7 +231,11 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
         _ => 0,
     };
     let share = share.0.max(4 * keelhaul_mux::CONNECTION_BYTES * peers as u64);
-    Some(Size(share + if node.role == Role::Catalog { PROGRAM_MEMORY.0 } else { 0 }))
+    Some(Size(match node.role {
+        Role::Catalog => share + PROGRAM_MEMORY.0,
+        Role::Gateway => useful.0.min(share + PROGRAM_MEMORY.0),
+        _ => share,
+    }))
 }
 
 /// The nodes of one role split their machine's cores. Roles overlap, since they are seldom all

@@ -47,6 +47,7 @@ pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
         Ok(it.node)
     });
     run(config.node.threads, async |shutdown| {
+        let config = config.less_program();
         let (node, catalog) = start(&config.node, &config.catalog, Role::Gateway).await?;
         let front = match front {
             Some(it) => {
