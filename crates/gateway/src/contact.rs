@@ -270,7 +270,7 @@ async fn enough_serve(
     storage: &StorageClient,
     suffice: Quorum,
 ) -> bool {
-    let mut all = Vec::from_iter(map.storage_nodes.iter().filter(|it| !it.drained && !it.given_up));
+    let mut all = serving_nodes(map);
     all.sort_by_key(|node| node.down);
     let ask = |at: usize| {
         let id = all[at].id;
@@ -298,6 +298,14 @@ async fn enough_serve(
     all.is_empty()
 }
 
+/// Those that have joined the cluster, and have not left it.
+fn serving_nodes(map: &ClusterMap) -> Vec<&StorageNode> {
+    let has_joined = |node: &StorageNode| {
+        node.disk_id != 0 || map.groups.iter().any(|group| group.members.contains(&node.id))
+    };
+    map.storage_nodes.iter().filter(|it| !it.drained && !it.given_up && has_joined(it)).collect()
+}
+
 /// Whether the nodes that have been heard will do, of all that there are.
 type Quorum = fn(&[&StorageNode], &[&StorageNode]) -> bool;
 
@@ -317,6 +325,8 @@ fn are_enough(heard: &[&StorageNode], all: &[&StorageNode]) -> bool {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use keelhaul_model::NodeId;
+    use keelhaul_model::cluster::Group;
 
     use super::*;
 
@@ -330,6 +340,17 @@ mod tests {
         };
         assert!(suffice(2, "abc") && suffice(2, "abcd") && suffice(4, "aaabc") && suffice(1, "a"));
         assert!(!suffice(1, "abc") && !suffice(2, "abcde") && !suffice(3, "aaabc"));
+    }
+
+    #[test]
+    fn nodes_that_have_never_answered_and_have_no_group_do_not_count() {
+        let node = |(id, disk_id)| StorageNode { id: NodeId(id), disk_id, ..Default::default() };
+        let map = ClusterMap {
+            storage_nodes: [(1, 7), (2, 0), (3, 0)].map(node).into(),
+            groups: vec![Group { members: vec![NodeId(2)], ..Default::default() }],
+            ..Default::default()
+        };
+        assert_eq!(Vec::from_iter(serving_nodes(&map).iter().map(|it| it.id.0)), [1, 2]);
     }
 
     #[test]
