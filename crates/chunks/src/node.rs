@@ -20,6 +20,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use crate::link::{Link, Linker};
+use crate::live::Rests;
 use crate::scope::RequestScope;
 use crate::timers::{POLL, RECHECK, REQUEST_TIMEOUT, STALL};
 use crate::waits::Call;
@@ -86,7 +87,7 @@ pub(crate) struct Node {
     pub(crate) write_queue: FairQueue,
     pub(crate) wait_queue: FairQueue,
     /// Comes before that, for an upload that has not grown for a second.
-    pub(crate) rest_queue: FairQueue,
+    pub(crate) rests: Rests,
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
     seal_queue: FairQueue,
     /// An append that opens a chunk keeps its place here while the node has no room for it. So every
@@ -125,7 +126,7 @@ impl Node {
             read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
             write_queue: FairQueue::new([WRITE_PERMITS; 2]),
             wait_queue: FairQueue::new([WAIT_PERMITS]),
-            rest_queue: FairQueue::new([REST_PERMITS]),
+            rests: Rests::new(REST_PERMITS),
             seal_queue: FairQueue::new([WRITE_PERMITS]),
             opening_queue: FairQueue::new([WRITE_PERMITS; 2]),
             bulk_writes: Mutex::default(),

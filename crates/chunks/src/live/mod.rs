@@ -2,7 +2,9 @@
 
 mod check;
 mod read;
+mod rest;
 mod write;
 
 pub use read::Tail;
+pub(crate) use rest::Rests;
 pub(crate) use write::LiveChunks;

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::timeout;
 
+use super::rest::Turn;
 use crate::client::{StorageClient, for_client};
 use crate::node::Node;
 use crate::timers::REQUEST_TIMEOUT;
@@ -44,6 +45,7 @@ impl Tail {
     /// Waits until a replica of `chunk` has the byte at `offset`, and says where its bytes end.
     pub async fn grown(&mut self, chunk: &Chunk, offset: u64) -> Result<u64, Error> {
         let storage = &self.storage.clone();
+        let turn = &Turn::default();
         let size = u32::try_from(offset - chunk.origin).unwrap_or(u32::MAX);
         let ask = |node: Arc<Node>| async move {
             let mut resting = None;
@@ -53,7 +55,7 @@ impl Tail {
                     return Ok(Some(chunk.origin + u64::from(grown)));
                 }
                 drop(resting.take());
-                resting = Some(node.rest_queue.acquire(&storage.scope.context, 1).await);
+                resting = Some(node.rests.admit(&storage.scope.context, turn).await);
             }
         };
         let mut maps = storage.shared.maps.clone();

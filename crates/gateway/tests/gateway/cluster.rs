@@ -213,7 +213,7 @@ impl Cluster {
         self.storage().await.read_from(NodeId(id), chunk, 0, lease).await.is_ok()
     }
 
-    async fn storage(&self) -> StorageClient {
+    pub(crate) async fn storage(&self) -> StorageClient {
         let (tls, budget) = (self.inspector.client_tls(), self.inspector.budget().clone());
         let mut map = (*self.catalog.map().await).clone();
         for (node, relay) in map.storage_nodes.iter_mut().zip(&self.relays) {

@@ -3,14 +3,17 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use keelhaul_chunks::Tail;
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::checksum::BlockPosition;
+use keelhaul_model::chunk::{Chunk, ChunkId};
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Follow, FollowStart, PartId, Put};
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{ClientStream, Credit};
 use keelhaul_node::token::{Claims, Verb};
 use prost::Message;
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::cluster::{Cluster, HOUR, Plan, TENANT};
@@ -134,4 +137,26 @@ async fn l_c_an_attempt_learns_at_once_that_a_stale_one_has_taken_its_checkpoint
     // Its next checkpoint would be due after a minute.
     let answer = timeout(Duration::from_secs(45), current.stream.answer()).await.unwrap();
     assert_eq!(answer.map_err(kind), Err(ErrorKind::Superseded));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_d_thousands_of_followed_uploads_that_rest_hold_up_none_that_grows() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    peer.put("a", &random_bytes(100)).await.unwrap();
+    let (storage, grown) = (cluster.storage().await, cluster.chunks("a").await[0]);
+    let mut resting = JoinSet::new();
+    for sequence in 1000..7000 {
+        let planned = Chunk { id: grown.id.map(|id| ChunkId { sequence, ..id }), ..grown };
+        let mut tail = Tail::new(storage.clone());
+        resting.spawn(async move { tail.grown(&planned, 0).await });
+    }
+    // Each takes a round trip. Behind the others' waits, each would take about a second.
+    let flushes = async {
+        for _ in 0..1000 {
+            assert_eq!(Tail::new(storage.clone()).grown(&grown, 0).await.unwrap(), 100);
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    timeout(Duration::from_secs(120), flushes).await.expect("they wait behind those that rest");
+    assert!(resting.try_join_next().is_none());
 }
