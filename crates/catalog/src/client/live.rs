@@ -208,14 +208,17 @@ impl Objects<'_> {
         waiter: &mut Waiter,
     ) -> Result<LiveState> {
         let keys = |at: &NamePosition| vec![at.checkpoint(&key), at.object(), at.receipt(&key)];
-        let (_, generation, values, _) =
+        let (_, generation, values, age) =
             self.read_and_watch((bucket, name), keys, 1, waiter).await?;
         let progress = decode_value::<Progress>(&values[0])?;
         if let Some(Progress { size, layout, live: Some(live), .. }) =
             progress.filter(|it| it.generation == generation)
             && live.id == id
         {
-            return Ok(LiveState::Writing { saved: size, layout, live: *live });
+            return Ok(match live.is_barred(age) {
+                true => LiveState::Gone,
+                false => LiveState::Writing { saved: size, layout, live: *live },
+            });
         }
         let record = decode_value::<Record>(&values[1])?;
         if let Some(Record { info, layout, .. }) = record.filter(|it| it.live_id == id) {

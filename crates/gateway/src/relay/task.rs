@@ -5,17 +5,17 @@ use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use keelhaul_catalog::{BucketName, Catalog, LiveUpload, Waiter};
 use keelhaul_chunks::{StorageClient, Tail};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::Account;
 use keelhaul_node::Shutdown;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::sleep;
 
 use super::news::{News, RECENT_BLOCKS, STEP_BLOCKS};
 use super::source::{Payment, Placed, Source};
+use crate::timers::CHECK_EVERY;
 
 /// A block is kept for between one and two of these. Longer lets slower followers share it, and
 /// holds more pages for each upload.
@@ -70,7 +70,6 @@ impl Task {
         let Subject { tenant, bucket, name, upload } = &*self.subject;
         let (bucket, objects) = (BucketName { tenant, name: bucket }, self.means.catalog.objects());
         let (mut waiter, mut tail) = (Waiter::default(), Tail::new(self.means.storage.clone()));
-        let (mut interruption, mut give_up_at) = (None, None);
         loop {
             let state = Box::pin(objects.live_state((bucket, name), *upload, &mut waiter)).await?;
             let source = Arc::new(Source::new(state, &mut payment, &self.means.account)?);
@@ -84,21 +83,14 @@ impl Task {
                 self.news.send_modify(|news| news.set_source(source));
                 return Ok(());
             }
-            if source.interruption != interruption {
-                interruption = source.interruption;
-                // One that may resume can still be saved, until its checkpoint expires.
-                give_up_at = interruption
-                    .filter(|it| !it.may_resume)
-                    .map(|it| Instant::now() + Duration::from_millis(it.patience_ms.into()));
-            } else if give_up_at.is_some_and(|it| it <= Instant::now()) {
-                return Err(Error::new(ErrorKind::UploadAborted, "its writer has stopped"));
-            }
+            // The shard's clock bars one that its client has given up, and that changes no key.
+            let is_given_up = source.interruption.is_some_and(|it| !it.may_resume);
             self.news.send_modify(|news| news.set_source(source.clone()));
             tokio::select! {
                 biased;
                 Err(error) = self.read_new_bytes(&source, &mut tail) => return Err(error),
                 changed = waiter.changed() => changed?,
-                Some(()) = OptionFuture::from(give_up_at.map(sleep_until)) => {}
+                () = sleep(CHECK_EVERY), if is_given_up => {}
             }
         }
     }

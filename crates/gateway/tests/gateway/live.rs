@@ -160,3 +160,17 @@ async fn p5_d_thousands_of_followed_uploads_that_rest_hold_up_none_that_grows() 
     timeout(Duration::from_secs(120), flushes).await.expect("they wait behind those that rest");
     assert!(resting.try_join_next().is_none());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_167_a_cancelled_upload_cannot_be_saved_once_its_followers_have_been_told_so() {
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let put = live("a");
+    let upload = peer.begin(put.clone()).await;
+    let follower = Follower::start(&peer, request("a")).await.unwrap();
+    drop(upload);
+    assert_eq!(follower.stream.answer().await.map_err(kind), Err(ErrorKind::UploadAborted));
+
+    let again = Put { resume: true, ..put };
+    assert_eq!(peer.put_as(again.clone(), b"").await.map(drop), Err(ErrorKind::UploadNotFound));
+    peer.put_as(Put { live: 8, ..again }, b"").await.unwrap();
+}

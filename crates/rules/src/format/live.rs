@@ -1,5 +1,7 @@
 //! What the catalog knows of a live upload, besides what any checkpoint holds.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use keelhaul_model::Stamp;
 use keelhaul_model::chunk::{Chunk, UploadId};
@@ -34,6 +36,16 @@ pub struct Live {
     /// The client has sent bytes since its gateway saw [`Listed::is_stale`].
     #[prost(bool, tag = "8")]
     pub has_grown: bool,
+    /// If its client has given it up, the time after which it cannot be saved. The rules set it.
+    #[prost(message, optional, tag = "9")]
+    pub barred_ms: Option<Stamp>,
+}
+
+impl Live {
+    /// Whether its followers may be told that it will not be saved (O-167), given the `age` of any stamp.
+    pub fn is_barred(&self, age: impl Fn(Stamp) -> Duration) -> bool {
+        self.barred_ms.is_some_and(|stamp| !age(stamp).is_zero())
+    }
 }
 
 /// An attempt has ended with no commit. Another may yet resume the upload.

@@ -9,11 +9,12 @@
 //! and those that are alive answer with a checkpoint (O-163).
 
 use bytes::Bytes;
+use keelhaul_model::Stamp;
 
 use super::view::View;
 use crate::format::commands::Intent;
 use crate::format::keys::NamePosition;
-use crate::format::live::{Displaced, Listed, Roster};
+use crate::format::live::{Displaced, Listed, Live, Roster};
 use crate::format::records::{Progress, Receipt};
 use crate::{Error, Result};
 
@@ -42,6 +43,13 @@ pub(super) fn publish(
     if earlier.is_none() && view.get(&at.receipt(&digest))?.is_some_and(has_expired) {
         return Err(Error::UploadNotFound);
     }
+    if earlier.is_some_and(|it| is_barred(view, it)) {
+        return Err(Error::UploadNotFound);
+    }
+    // By the present tick, which is one period before the stamp.
+    let now_ms = next.stamp_ms.0.saturating_sub(view.context.clock.period_ms);
+    let given_up = live.interruption.filter(|it| !it.may_resume);
+    live.barred_ms = given_up.map(|it| Stamp(now_ms + u64::from(it.patience_ms)));
     live.id = earlier.map_or(next.holder.random.max(1), |earlier| earlier.id);
     live.attempt = next.holder;
     let own = Listed {
@@ -85,6 +93,10 @@ pub(super) fn publish(
         }
         Ok(())
     })
+}
+
+fn is_barred(view: &View<'_>, live: &Live) -> bool {
+    live.is_barred(|stamp| view.guard.age(view.context.clock, stamp))
 }
 
 /// Must go with removing `progress`, or replacing it by a checkpoint that is not live.
@@ -144,7 +156,14 @@ fn edit_roster(
 }
 
 /// The id of the live upload whose bytes this attempt is committing, or 0.
-pub(super) fn committed_id(intent: &Intent, progress: Option<&Progress>) -> u64 {
+pub(super) fn committed_id(
+    view: &View<'_>,
+    intent: &Intent,
+    progress: Option<&Progress>,
+) -> Result<u64> {
     let live = progress.and_then(|progress| progress.live.as_ref());
-    live.filter(|live| Some(live.attempt) == intent.upload).map_or(0, |live| live.id)
+    match live.filter(|live| Some(live.attempt) == intent.upload) {
+        Some(live) if is_barred(view, live) => Err(Error::UploadNotFound),
+        live => Ok(live.map_or(0, |live| live.id)),
+    }
 }

@@ -236,7 +236,7 @@ fn store(
     }
     receipt.version = versions.advance(view, state.record.take())?;
     receipt.versioned = versions.are_kept();
-    receipt.live_id = live::committed_id(intent, state.progress.as_ref());
+    receipt.live_id = live::committed_id(view, intent, state.progress.as_ref())?;
     // The receipt lives in the object's record, so a fresh upload adds one key.
     let Content { layout, metadata, tag, .. } = content;
     let mut record = Record::new(&intent.key, &receipt, layout, metadata, tag);
