@@ -81,7 +81,8 @@ impl<'a> Checkpoints<'a> {
     }
 
     pub(crate) fn for_copy(call: Call<'a>, write: &'a Write) -> Self {
-        Self { is_copy: true, ..Self::new(call, write, &Saved::default()) }
+        // A copy cannot resume, so a checkpoint at a drain would save nothing, and could only fail it.
+        Self { is_copy: true, has_drained: true, ..Self::new(call, write, &Saved::default()) }
     }
 
     /// Records a live upload's first checkpoint, which may be of no bytes (O-160).

@@ -1,11 +1,11 @@
-//! A client that goes on sending to a gateway which is draining.
+//! Requests at a gateway that is draining.
 
 use std::process::Command;
 
-use keelhaul_client::Config;
-use keelhaul_lab::Cluster;
-use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_client::{Config, CopyOptions};
+use keelhaul_lab::farm::{BUCKET, Farm, client_at, keyed};
 use keelhaul_lab::one_minute::eventually;
+use keelhaul_lab::{Cluster, MIB, random_bytes};
 use keelhaul_model::object::request::Operation;
 use keelhaul_mux::Credit;
 use serde_json::Value;
@@ -41,4 +41,36 @@ async fn o_181_a_request_that_a_draining_gateway_refuses_is_logged() {
     };
     eventually("it is logged", async || result().is_some()).await;
     assert_eq!(result().unwrap(), "draining");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_44_a_drain_lets_a_copy_go_on_that_is_behind_its_keys_checkpoint() {
+    let mut cluster = Cluster::builder().gateways(2).storage(3).set("gateway.drain_timeout=5m");
+    for field in ["operations=100000", "rate=5MB/s", "cache=1MiB"] {
+        cluster = cluster.set(&format!("storage.throttle.{field}"));
+    }
+    let farm = Farm::on(cluster.start(), |_| {}).await;
+    let (cluster, body) = (&farm.cluster, random_bytes(1, 24 * MIB));
+    let [copier, other] = ["gateway-0", "gateway-1"].map(|it| client_at(cluster, it));
+    other.put(BUCKET, "master", body.clone(), Default::default()).await.unwrap();
+    let checkpoints = || cluster.metric("gateway-1", "keelhaul_checkpoints_total");
+    let (before, mut earlier) = (checkpoints(), other.upload(BUCKET, "copy", None, keyed("once")));
+    earlier.write(random_bytes(2, 34 * MIB)).await.unwrap();
+    eventually("the key has a checkpoint", async || checkpoints() > before).await;
+
+    let pid = cluster.node("gateway-0").pid.unwrap().to_string();
+    cluster.excuse_exit("gateway-0");
+    let options = CopyOptions { key: keyed("once").key, ..CopyOptions::default() };
+    let drain = async {
+        let has_begun = async || cluster.metric("gateway-0", "keelhaul_memory_held_bytes") > 1e5;
+        eventually("it has begun", has_begun).await;
+        assert!(Command::new("kill").arg(pid).status().unwrap().success());
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        copied = copier.copy(BUCKET, "master", BUCKET, "copy", options) => copied.unwrap(),
+        never = drain => never,
+    };
+    farm.assert_holds("copy", &body).await;
 }
