@@ -12,7 +12,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::{Error, ErrorKind, Priority, now_ms};
@@ -20,6 +19,8 @@ use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::rootless;
+use crate::state::Gateway;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
 const PARALLEL_QUESTIONS: usize = 128;
@@ -29,7 +30,7 @@ const PARALLEL_QUESTIONS: usize = 128;
 pub(crate) enum Lease {
     /// The root shard, or half of the storage nodes. A recovery retires both, unless it must abandon them.
     Either,
-    /// The root shard, which alone knows of every revocation.
+    /// The root shard, which knows of every revocation. Or else every storage node and [every gateway](rootless).
     Root,
     /// Half of the storage nodes or of their domains, since the root may itself have been abandoned.
     Storage,
@@ -168,12 +169,8 @@ impl Contact {
     }
 
     /// Never returns.
-    pub(crate) async fn keep(
-        &self,
-        catalog: &Catalog,
-        maps: &watch::Receiver<Arc<ClusterMap>>,
-        storage: &StorageClient,
-    ) {
+    pub(crate) async fn keep(&self, gateway: &Gateway) {
+        let Gateway { catalog, maps, storage, .. } = gateway;
         let storage = &for_questions(storage);
         let ask_storage = |suffice: Quorum| {
             move || async move {
@@ -181,9 +178,16 @@ impl Contact {
                 timeout(PEER_TIMEOUT, enough_serve(self, &map, storage, suffice)).await == Ok(true)
             }
         };
+        let ask_root = || async {
+            let is_long = || self.0.borrow().silence(Lease::Root) >= Lease::Root.limit() / 3;
+            catalog.refresh_map().await.is_ok()
+                || is_long()
+                    && ask_storage(|heard, all| heard.len() == all.len())().await
+                    && rootless::are_all(gateway).await
+        };
         tokio::join!(
             self.keep_up(Lease::Either, ask_storage(are_enough)),
-            self.keep_up(Lease::Root, || async { catalog.refresh_map().await.is_ok() }),
+            self.keep_up(Lease::Root, ask_root),
             self.keep_up(Lease::Storage, ask_storage(are_half)),
             self.await_replacement(maps, storage)
         );

@@ -44,6 +44,7 @@ mod reach;
 mod relay;
 mod renewal;
 mod revoking;
+mod rootless;
 mod service;
 mod session;
 mod settings;
@@ -213,7 +214,7 @@ async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
         () = revoking::sign_off(gateway) => {}
         () = gateway.reach.watch(gateway) => {}
-        () = gateway.contact.keep(&gateway.catalog, &gateway.maps, &gateway.storage) => {}
+        () = gateway.contact.keep(gateway) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.expire_cache() => {}
         () = gateway.left_out.inquire(&gateway.catalog, &gateway.node, &gateway.memory) => {}

@@ -105,7 +105,7 @@ pub(crate) async fn tell_others(
 }
 
 /// The gateways that the one called `own_name` must tell, each with what an operator knows it as.
-fn to_tell(map: &ClusterMap, own_name: &str) -> Vec<(String, cluster::Gateway)> {
+pub(crate) fn to_tell(map: &ClusterMap, own_name: &str) -> Vec<(String, cluster::Gateway)> {
     let present = map.gateways.iter().map(|it| (it.name.clone(), it.clone()));
     let former = map.former_gateways.iter();
     let former = former.map(|it| (format!("the former {} at {}", it.name, it.address), it.clone()));

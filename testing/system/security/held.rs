@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use keelhaul_client::{Client, Config, ErrorKind, FollowOptions, GetOptions, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::one_minute::eventually;
@@ -47,12 +48,14 @@ async fn p5_j_resting_transfers_outlast_an_outage_of_the_root_that_is_longer_tha
     let have_begun = async || gateways.iter().map(uploaded).sum::<usize>() > body.len() + 1_990_000;
     eventually("both have begun", have_begun).await;
 
-    ROOT.iter().for_each(|member| cluster.pause(member));
+    // With a storage node gone too, no gateway can tell that it is not cut off.
+    let paused = [&ROOT[..], &["storage-0"]].concat();
+    paused.iter().for_each(|node| cluster.pause(node));
     for gateway in &gateways {
         await_doubt(cluster, gateway, &config.token).await;
     }
     sleep(config.timeout + Duration::from_secs(10)).await;
-    ROOT.iter().for_each(|member| cluster.resume(member));
+    paused.iter().for_each(|node| cluster.resume(node));
     for gateway in &gateways {
         let client = client_at(cluster, gateway, &config.token);
         eventually("it serves again", async || client.head(BUCKET, "film", None).await.is_ok())
@@ -103,4 +106,22 @@ fn s_6_a_gateway_that_has_missed_a_revocation_moves_no_byte_for_that_token() {
             assert!(kept.bytes().await.unwrap() == body);
         });
     });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_79_other_shards_serve_beyond_the_lease_while_only_the_root_is_down() {
+    let cluster = Cluster::builder().gateways(2).storage(3).catalog_shards(2).start();
+    let farm = Farm::on(cluster, |_| {}).await;
+    let (cluster, token) = (&farm.cluster, mint(&farm.cluster, &[]));
+    let client = client_at(cluster, "gateway-0", &token).with_timeout(Duration::from_secs(5));
+    // Of so many names, each shard has some.
+    let put = async |n: u32| {
+        client.put(BUCKET, &n.to_string(), Bytes::from("a"), PutOptions::default()).await
+    };
+    let is_served = async || join_all((0..32).map(put)).await.iter().any(Result::is_ok);
+    eventually("it serves", is_served).await;
+
+    ROOT.iter().for_each(|member| cluster.kill(member));
+    sleep(Duration::from_secs(115)).await;
+    eventually("it still serves", is_served).await;
 }
