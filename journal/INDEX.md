@@ -126,6 +126,7 @@
 - [A client that is short of memory drops a stalled download's unread blocks](stalled-downloads.md). Bytes that have arrived cannot be taken back in any other way.
 - [Connections that show no credentials are evicted, oldest first](strangers.md). 4,000 silent sockets had locked clients out.
 - [A lone tenant may fill a gateway, but memory above that is kept for others](tenant-shares.md). Slots and connections cannot be taken back.
+- [What a request asks for after it has been admitted](what-is-asked-after-admission.md).
 - [Keelhaul has its own protocol, and not HTTP/2 or QUIC](why-not-http2-or-quic.md). Neither lets a receiver take credit back, so a stalled stream either freezes its connection or holds memory.
 
 ### Speed
@@ -271,6 +272,8 @@
 - [A gateway that was cut off took a revoked token for ever](bugs/cut-off-gateway-took-a-revoked-token.md).
 - [A live upload that died with its gateway hid the name's object](bugs/dead-gateways-live-upload-hides-the-object.md).
 - [A download that had to be decoded waited for credit that was never given back](bugs/decoding-waits-for-unanswered-take-backs.md).
+- [A long copy failed when two gateways restarted in turn](bugs/drain-fails-a-repeated-copy.md).
+- [Requests that a draining gateway refused were not in the access log](bugs/draining-gateway-hides-its-refusals.md).
 - [The early 200 of a long copy hid its failure, and its version id](bugs/early-answer-to-a-copy-misleads.md).
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
 - [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
@@ -288,6 +291,7 @@
 - [A full gateway ended follows, and lost the versions of downloads](bugs/full-gateway-ends-follows-and-pins.md).
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
 - [A full gateway refused a large file after its last byte](bugs/full-gateway-refuses-a-completion.md).
+- [A full gateway refused lists of uploads, of buckets and of usage](bugs/full-gateway-refuses-three-kinds-of-list.md).
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
 - [A gateway that lacked a shard kept its transfers, and ignored quotas](bugs/gateway-that-lacks-a-shard-keeps-its-transfers.md).
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
@@ -298,6 +302,7 @@
 - [An island served on after the network had mended](bugs/island-serves-after-the-network-mends.md).
 - [An island that had the root served reads, and changed buckets](bugs/island-with-the-root-serves-reads.md).
 - [The keyed removal of a locked version ended as unknown, for ever](bugs/keyed-removal-of-a-locked-version-is-unknown.md).
+- [A resting upload died in a long outage of the root shard](bugs/lapsed-lease-kills-resting-uploads.md).
 - [A large flush was read once for each follower](bugs/large-flush-is-read-once-for-each-follower.md).
 - [The delayed first attempt of an S3 delete erased a newer put](bugs/late-s3-delete-erases-a-newer-put.md).
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
@@ -308,7 +313,9 @@
 - [Metadata as real clients sign, encode and read it was refused](bugs/metadata-outside-ascii-is-refused.md).
 - [A URL said NoSuchBucket after a put in that bucket had succeeded](bugs/missing-bucket-is-remembered.md).
 - [A delete with an empty or misspelt version id removed the current object](bugs/misspelt-version-id-deletes-the-object.md).
+- [New storage nodes that were not up yet stopped all writes](bugs/nodes-that-never-came-stop-all-writes.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
+- [A download lost its version at a gateway that lacked its shard](bugs/only-gateway-cannot-renew-a-version.md).
 - [A PUT that a later one overtook got 200, and was never stored](bugs/overtaken-put-is-confirmed.md).
 - [Overtaken uploads froze a gateway for all tenants](bugs/overtaken-uploads-freeze-a-gateway.md).
 - [A body that failed its digest was saved](bugs/payload-hash-not-checked.md).
@@ -324,6 +331,7 @@
 - [The repeat of an S3 part could lack its checksum](bugs/repeated-part-lacks-its-checksum.md).
 - [One forged S3 request allocated over a gigabyte](bugs/repeated-signed-header-takes-a-gigabyte.md).
 - [A resting live upload failed in an outage of storage](bugs/resting-live-upload-dies-in-a-storage-outage.md).
+- [Thousands of resting live uploads delayed another's flush](bugs/resting-live-uploads-delay-a-flush.md).
 - [An SDK's retry of a change of settings undid a newer change](bugs/retried-change-of-settings-is-applied-again.md).
 - [After a large put was damaged, its retry with the same key was refused](bugs/retry-after-bad-digest-refused.md).
 - [A retry by AWS's SDK for C++ was applied again](bugs/retry-of-the-sdk-for-cpp-is-applied-again.md).
@@ -343,6 +351,7 @@
 - [A small body that arrived in parts went to the spinning disks](bugs/small-body-in-parts-goes-to-spinning-disks.md). An open chunk's class of disk follows the declared size.
 - [A nearly full gateway answered small downloads too early, and they ended as busy](bugs/small-download-is-answered-too-early.md).
 - [Small downloads kept their pages with no credit](bugs/small-downloads-keep-pages-without-credit.md).
+- [Sound shards stopped serving after 90 s without the root](bugs/sound-shards-stop-without-the-root.md).
 - [Puts that stalled inside a block stopped every other request](bugs/stalled-puts-stop-the-front.md).
 - [A stolen owner's token outlived its revocation, through S3](bugs/stolen-token-outlives-revocation-through-s3.md).
 - [A stranger could make the S3 front hold gigabytes](bugs/stranger-exhausts-front-memory.md).
@@ -365,6 +374,7 @@
 - [A backup forgot the key of a put whose object changed meanwhile](bugs/backup-forgets-the-key-of-a-changing-object.md).
 - [A backup forgot the keys that made and deleted buckets](bugs/backup-forgets-the-keys-of-buckets.md).
 - [One member's bad sector stopped the shard's clock](bugs/bad-sector-stops-the-shards-clock.md).
+- [A cancelled live upload could be saved after its followers had been told that it was not](bugs/cancelled-live-upload-is-saved-after-all.md).
 - [A retry with a chosen key was applied again after `retention`](bugs/chosen-key-is-forgotten.md).
 - [A gateway that was cut off confirmed puts into a bucket that an override had lost](bugs/cut-off-gateway-writes-to-a-lost-bucket.md).
 - [An override forgot a new shard, or the move of a range](bugs/cut-off-gateway-writes-to-a-lost-shard.md).
@@ -375,6 +385,7 @@
 - [Members' fast clocks ended `grace` and other waits early](bugs/fast-clocks-end-waits-early.md).
 - [A leader's fast clock let a retry apply twice](bugs/fast-leader-forgets-receipts.md).
 - [In a member's first run, its log could grow without bound](bugs/first-run-never-frees-moved-log-entries.md).
+- [Followers found only 16 of a name's live uploads, and waited longer than they had asked](bugs/followers-find-only-sixteen-uploads.md).
 - [The report told the operator to wipe a new shard that was well](bugs/fresh-shard-is-reported-as-used.md).
 - [On a full cluster, the repeat of a saved put got `StorageFull`](bugs/full-cluster-denies-a-saved-write.md).
 - [Deletes ended as unknown once every storage disk was full](bugs/full-disks-leave-deletes-unknown.md).
@@ -716,6 +727,7 @@
 
 ### In the tests
 
+- [The test of a full access log did not add up on overloaded cores](bugs/access-log-test-does-not-add-up.md).
 - [The checker forbade a new key after one that had expired unused](bugs/checker-forbids-a-new-key-after-an-expired-one.md).
 - [The checker passed a put that was wrongly told that its condition failed](bugs/checker-passes-wrong-conditions.md).
 - [`make test` can fail in a fresh clone](bugs/make-test-fails-in-a-fresh-clone.md).

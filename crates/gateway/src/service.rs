@@ -158,7 +158,8 @@ impl Service for Gateway {
             in_flight
                 .end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
             self.metrics.usage.end(&session.pass.claims.tenant, &activity, answer.is_ok());
-            if let Some(entry) = &mut entry {
+            // The record is made before the client can have its answer.
+            if let Some(mut entry) = entry.take() {
                 entry.end(&answer);
             }
             Call(&parts).finish(answer);

@@ -61,6 +61,7 @@ impl LocalAddress {
 }
 
 /// One end of a connection. Credit and slots bound its queues, since both ends keep the protocol.
+/// Notes and pings need neither, and pile up only for the `dead_after` in which a peer may be silent.
 pub(crate) struct Pipe {
     sending: mpsc::UnboundedSender<Vec<Frame<Buffer>>>,
     receiving: mpsc::UnboundedReceiver<Vec<Frame<Buffer>>>,

@@ -168,7 +168,14 @@ async fn o_184_a_full_buffer_a_crash_and_a_deleted_batch_each_show_as_a_gap() {
 
     stop_saving();
     let name = "flood".repeat(150);
+    let of_gets =
+        |it| cluster.metric("gateway-0", &format!("keelhaul_{it}{{operation=\"get\"}}")) as u64;
+    let before = of_gets("requests_total");
     stream::iter(0..3000).for_each_concurrent(8, async |_| drop(farm.read(&name).await)).await;
+    wait_until("they have ended", || of_gets("open_requests") == 0);
+    // A read that is tried again is two requests.
+    let requests = of_gets("requests_total") - before;
+    assert!(requests >= 3000, "{requests}");
     let counted =
         || cluster.metric("gateway-0", "keelhaul_access_log_dropped_records_total") as u64;
     let of_flood = counted();
@@ -177,7 +184,7 @@ async fn o_184_a_full_buffer_a_crash_and_a_deleted_batch_each_show_as_a_gap() {
     let records = await_log(cluster, "flood", |it| dropped(it) == counted());
     let kept = records.iter().filter(|it| it["name"] == name).count() as u64;
     assert!(kept > 100 && of_flood > 100, "{kept} and {of_flood}");
-    assert_eq!(kept + of_flood, 3000);
+    assert_eq!(kept + of_flood, requests);
     assert_eq!(gaps(&records, "missing"), [Value::Null; 0]);
 
     stop_saving();
