@@ -47,7 +47,7 @@ Any code could call `hold` or `charge`, and pass its refusal on with a `?`. [Lon
 
 ## What the types do not prevent
 
-Code can still make a `Busy` error by hand, or keep its `Admission` for too long. So `testing/system/neighbours/verbs.rs` begins every verb, fills the gateway, and then finishes them.
+Code can still make a `Busy` error or an `Admission` by hand, or keep its own for too long. So `testing/system/neighbours/verbs.rs` begins every verb, fills the gateway, and then finishes them.
 It finds the verbs by decoding each field of `Request`, and does not compile without a case for each.
 
 **Topic:** Sharing connections and memory.

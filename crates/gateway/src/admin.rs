@@ -76,7 +76,7 @@ pub(crate) async fn apply(call: Call<'_>, admission: Admission, request: AdminAp
     let pay = move |bytes: u64| {
         let covered = bytes.min(prepaid.load(Relaxed));
         prepaid.fetch_sub(covered, Relaxed);
-        admission.hold(call, bytes - covered)
+        admission.insist(call.try_hold(bytes - covered))
     };
     let roster = document::receive_charging(call.stream, MAX_ROSTER_BYTES, pay).await?;
     if roster.is_empty() {

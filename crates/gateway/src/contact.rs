@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::{Error, ErrorKind, Priority, now_ms};
@@ -19,8 +20,6 @@ use keelhaul_queue::RequestContext;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::rootless;
-use crate::state::Gateway;
 use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
 
 const PARALLEL_QUESTIONS: usize = 128;
@@ -30,7 +29,7 @@ const PARALLEL_QUESTIONS: usize = 128;
 pub(crate) enum Lease {
     /// The root shard, or half of the storage nodes. A recovery retires both, unless it must abandon them.
     Either,
-    /// The root shard, which knows of every revocation. Or else every storage node and [every gateway](rootless).
+    /// The root shard, which knows of every revocation. Or else every storage node and every gateway.
     Root,
     /// Half of the storage nodes or of their domains, since the root may itself have been abandoned.
     Storage,
@@ -169,8 +168,13 @@ impl Contact {
     }
 
     /// Never returns.
-    pub(crate) async fn keep(&self, gateway: &Gateway) {
-        let Gateway { catalog, maps, storage, .. } = gateway;
+    pub(crate) async fn keep<F: Future<Output = bool>>(
+        &self,
+        catalog: &Catalog,
+        maps: &watch::Receiver<Arc<ClusterMap>>,
+        storage: &StorageClient,
+        are_all_rootless: impl Fn() -> F,
+    ) {
         let storage = &for_questions(storage);
         let ask_storage = |suffice: Quorum| {
             move || async move {
@@ -183,7 +187,7 @@ impl Contact {
             catalog.refresh_map().await.is_ok()
                 || is_long()
                     && ask_storage(|heard, all| heard.len() == all.len())().await
-                    && rootless::are_all(gateway).await
+                    && are_all_rootless().await
         };
         tokio::join!(
             self.keep_up(Lease::Either, ask_storage(are_enough)),

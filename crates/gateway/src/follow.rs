@@ -210,7 +210,7 @@ impl<'a> Follower<'a> {
             metadata,
             object,
         });
-        admission.hold(call, head.len() as u64)?;
+        admission.insist(call.try_hold(head.len() as u64))?;
         call.stream.send_head(head);
         call.activity.located(&follower.small_account);
         Ok(follower)

@@ -136,7 +136,8 @@ impl<'a> Download<'a> {
         call.activity.reads(info.version);
         let Range { start, end } = select(get.range.and_then(|range| range.kind), info.size)?;
         // The description is held decoded until the head is made, and then as the head.
-        admission.hold(call, 3 * info.encoded_len() as u64 + Reader::layout_bytes(&layout))?;
+        admission
+            .insist(call.try_hold(3 * info.encoded_len() as u64 + Reader::layout_bytes(&layout)))?;
         // A small part of a large object is a small operation.
         let priority = Priority::of_size(end - start);
         let is_small = priority.is_small();

@@ -37,6 +37,7 @@ mod observe;
 mod own_memory;
 mod pins;
 mod policy;
+mod price;
 mod probe;
 mod put;
 mod quotas;
@@ -208,13 +209,14 @@ fn register_metrics(gateway: &Arc<Gateway>) {
 
 /// Never returns.
 async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
+    let are_all_rootless = || rootless::are_all(gateway);
     tokio::select! {
         () = gateway.metrics.keep_history() => {}
         () = gateway.access.enforce(gateway.maps.clone(), token_keys, gateway.node.budget()) => {}
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
         () = revoking::sign_off(gateway) => {}
         () = gateway.reach.watch(gateway) => {}
-        () = gateway.contact.keep(gateway) => {}
+        () = gateway.contact.keep(&gateway.catalog, &gateway.maps, &gateway.storage, are_all_rootless) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.expire_cache() => {}
         () = gateway.left_out.inquire(&gateway.catalog, &gateway.node, &gateway.memory) => {}

@@ -19,7 +19,7 @@ use crate::access_log::{self, Entry};
 use crate::admission::Admission;
 use crate::call::{Answer, Call, CallParts, encode};
 use crate::cpu_queue::Step;
-use crate::memory::Footprint;
+use crate::memory::{Footprint, REQUEST_EXPANSION};
 use crate::metrics::{Activity, Kind, Metrics};
 
 use crate::clock::Reading;
@@ -27,7 +27,8 @@ use crate::session::Session;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
 use crate::{
-    admin, context, copy, follow, get, multipart, names, put, settings, validate, versions, wait,
+    admin, context, copy, follow, get, multipart, names, price, put, settings, validate, versions,
+    wait,
 };
 
 /// How much of a WELCOME the gateways' addresses may take, which is enough for about 400. A client takes
@@ -235,7 +236,9 @@ fn dispatch(
     if !takes_body && !call.stream.decline_body() {
         return Err(validate::invalid("this request has no body"));
     }
-    let admission = Admission::begin(call, &operation, request_bytes)?;
+    let admission = Admission::on_arrival();
+    admission
+        .insist(call.try_hold(REQUEST_EXPANSION * request_bytes as u64 + price::of(&operation)))?;
     Ok(match operation {
         Operation::Put(put) => put::put(call, Box::new(put)).boxed(),
         Operation::Get(get) if get.wait_ms > 0 => wait::get(call, admission, get).boxed(),

@@ -242,6 +242,14 @@ impl Rude {
             "list-multiparts" => {
                 Operation::ListMultiparts(ListMultiparts { bucket, prefix, ..Default::default() })
             }
+            _ => self.bucket_operation(verb, key),
+        }
+    }
+
+    fn bucket_operation(&self, verb: &str, key: Option<object::IdempotencyKey>) -> Operation {
+        use object::*;
+        let bucket = BUCKET.to_owned();
+        match verb {
             "create-bucket" => {
                 Operation::CreateBucket(CreateBucket { bucket, key, ..Default::default() })
             }
