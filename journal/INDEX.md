@@ -294,6 +294,7 @@
 - [A full gateway refused lists of uploads, of buckets and of usage](bugs/full-gateway-refuses-three-kinds-of-list.md).
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
 - [A gateway that lacked a shard kept its transfers, and ignored quotas](bugs/gateway-that-lacks-a-shard-keeps-its-transfers.md).
+- [A gateway's resident memory passed its budget](bugs/gateways-program-is-outside-its-budget.md).
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
 - [A hung live upload hid its saved replacement](bugs/hung-live-upload-hides-its-saved-replacement.md).
 - [Several S3 writes ignored their `Idempotency-Key`](bugs/idempotency-key-not-honoured.md).
