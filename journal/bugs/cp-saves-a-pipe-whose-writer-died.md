@@ -17,11 +17,14 @@
 | An earlier command is killed | Its status. SIGPIPE and plain codes do not count there, since `head` causes both in a sound pipeline. |
 | The writer cannot even start | An empty pipe replaces no object that has bytes, without `--size 0`. |
 
+An independent test of this found three mistakes, which are mended. The death of a `tail` whose pipe the encoder had only inherited failed the upload. A pipeline within a function was not followed.
+And the repeat of an empty put with a key was refused after a newer write.
+
 **What no reader can mend.** Take `printf half | keelhaul cp - URL`, and `sh -c 'printf half; kill -9 $$' | keelhaul cp - URL`, where the shell reaps each writer before `cp` begins.
 The status is then only in the shell's memory, and `cp` has the same arguments and the same four bytes in a closed pipe. It must save both or neither.
 The same holds behind `ssh`, and for another user's process.
 
-**What failed.** To save neither, [a patch](../patches/pipe-needs-a-size.patch) lets no pipe replace an object without `--size`. That ends the bug's script, and refuses every sound overwrite from a pipe too:
+**What was set aside.** To save neither, [a patch](../patches/pipe-needs-a-size.patch), which was not run, lets no pipe replace an object without `--size`. That refuses every sound overwrite from a pipe too:
 the guides' own `echo bad | keelhaul cp - URL`, and any program that feeds `cp -`, which is part of the command line that outside scripts rely on. To ask only when no writer is seen would refuse the same ones, by a race.
 
 **Cost.** One `readlink` for each process on the machine, and a head for an empty pipe. `grep`, `diff`, `timeout` and a recorder that is ended by a signal need `|| true`.

@@ -70,11 +70,36 @@ fn p2_c_an_empty_pipe_replaces_no_bytes_unless_its_size_is_given() {
         ("a", " --size 0", ""),
         ("a", "", ""),
         ("b", "", ""),
+        ("c", " --idempotency-key k", ""),
     ] {
         let (pipe, _) = std::io::pipe().unwrap();
         let copy = shell.command(&format!("cp - kh://farm/{name}{options}")).stdin(pipe).output();
         assert_eq!(copy.unwrap().status.success(), left.is_empty(), "{name}{options}");
         assert_eq!(shell.ok(&format!("cat kh://farm/{name}")), left);
+    }
+    shell.ok("cp old kh://farm/c");
+    let mut repeat = shell.command("cp - kh://farm/c --idempotency-key k");
+    assert!(repeat.stdin(std::io::pipe().map(|it| it.0).unwrap()).status().unwrap().success());
+    assert_eq!(shell.ok("cat kh://farm/c"), "old");
+}
+
+#[test]
+fn p2_c_only_the_commands_that_feed_a_pipe_are_its_writers() {
+    let shell = Shell::new();
+    let (bytes, copy) = ("echo; head -c 3000000 /dev/zero", r#"{ read -r _; exec "$0" "$@"; }"#);
+    for (line, is_saved) in [
+        (format!("(sh -c '{bytes}; kill -9 $$' | cat; true) | {copy}"), false),
+        (
+            format!(
+                "sh -c 'echo $$; exec sleep 600' | (read -r it; ({bytes}; kill $it; cat) | {copy})"
+            ),
+            true,
+        ),
+    ] {
+        let (copy, mut script) = (shell.command("cp - kh://farm/a"), Command::new("sh"));
+        script.args(["-c", &line]).arg(copy.get_program()).args(copy.get_args());
+        let output = script.env("KEELHAUL_CONFIG", shell.cluster.client_config()).output().unwrap();
+        assert_eq!(output.status.success(), is_saved, "{line}: {output:?}");
     }
 }
 

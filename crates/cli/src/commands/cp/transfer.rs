@@ -224,7 +224,7 @@ impl Copier {
                 || part.is_some()
                 || self.condition == Some(Condition::Absent)
                 || !file.metadata()?.file_type().is_fifo();
-            let spared = (!may_empty).then(|| (self.dest_client(), url));
+            let spared = (!may_empty).then(|| (self.dest_client(), url, self.extras.key.as_ref()));
             return self.send(Interruptible(Pipe::new(file, spared)), url, stored).await;
         }
         // Standard input may have been read from.

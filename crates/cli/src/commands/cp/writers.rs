@@ -64,10 +64,8 @@ impl Writers {
                 let pidfd = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
                 (!pids.contains(&stat(pid, PARENT)?)).then_some(Writer { pid, pidfd, is_last })
             };
-            for writer in pids.iter().filter_map(watch) {
-                pipes.extend(pipe_of(format!("/proc/{}/fd/0", writer.pid)).map(|it| (it, false)));
-                writers.push(writer);
-            }
+            writers.extend(pids.iter().filter_map(watch));
+            pipes.extend(pids.iter().filter_map(|pid| Some((own_input(*pid)?, false))));
         }
         Ok(Self { all: writers, ..Self::default() })
     }
@@ -81,6 +79,13 @@ impl Writers {
         }
         self.all.iter().find_map(Writer::failure)
     }
+}
+
+/// The pipe that a process was given to read. One that it has only inherited, as in a `while read` loop, is
+/// its parent's.
+fn own_input(pid: i32) -> Option<PathBuf> {
+    let input = |pid| pipe_of(format!("/proc/{pid}/fd/0"));
+    input(pid).filter(|own| stat(pid, PARENT).and_then(input).as_ref() != Some(own))
 }
 
 /// The name of the pipe that a link in /proc leads to, if it leads to one.
