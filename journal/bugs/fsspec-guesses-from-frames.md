@@ -16,6 +16,9 @@
 | A file-like object's `close` is under way | It stays, in place of `195dfb0a`'s search of frames and heap for the same case. It can only refuse. |
 | `copy_files` opens the file | It stays, as one more name in `195dfb0a`'s test for files that Arrow opens. |
 
+An independent test found that `with fsspec.open_files(...)` and Feather 1 were then refused. Both save again.
+It also saved half a job from a dropped Arrow stream, on a file that pandas had had before. A text wrapper had excused every later one, and now excuses only itself.
+
 **Why two stay.** A stage that has hidden its exception makes the same `write` and `close` as pandas' `to_pickle`. Without the look, half a job is saved or pandas is refused.
 A trace showed that `copy_files` drops whatever a close raises, so a refusal would lose the file in silence. Its calls are those of a stream that is dropped as its thread ends.
 

@@ -8,6 +8,8 @@
 
 **Fix.** Beyond 64 in a process, such files wait in one temporary file, and are sent at the commit.
 
+An independent test filled that disk, and the file's buffer then failed another transaction half-way. It now has none.
+
 **Cost.** Room on the local disk, and a longer commit.
 
 **Test.** `test_p5_a_transaction_may_have_more_files_than_its_client_has_slots`.

@@ -8,6 +8,8 @@
 
 **Fix.** From its first seek, each keeps its version as an fsspec file does.
 
+An independent test found that this at first failed the last read of a reader whose client had been closed.
+
 **Cost.** They count towards the versions that a client can keep.
 
 **Test.** `test_p4_d_a_reader_keeps_its_version_while_it_has_no_download` and `TestP4dAReaderThatKeepsSeekingHasAStandIn`.

@@ -13,6 +13,7 @@ No test of the bytes can be sound, since any body is the rest of some longer one
 
 **An iterable that failed part-way** can be tried instead. Python's repeat first reads it through, and it must begin with what it gave before. The upload is a second pass, which must have the same size and checksum.
 A source that only goes on has nothing left for that pass, however its bytes repeat.
+One that had been read to its end still needs only the same size: an independent test showed that a checksum refused gzip, which has a date.
 
 **Cost.** Such a repeat reads its source twice, and any iterable that is not an iterator costs a CRC. Go's readers have no way to be started again, so others that failed part-way stay refused.
 

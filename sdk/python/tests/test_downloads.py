@@ -128,3 +128,10 @@ def test_p4_d_a_reader_keeps_its_version_while_it_has_no_download(tmp_path):
         assert sought.read() == ended.read() == b"lder"
     finally:
         run("keelhaul", "cluster", "down", farm)
+
+
+def test_a_reader_gives_its_last_bytes_after_its_client_has_been_closed(client, bucket):
+    client.put(bucket, "a", b"bytes")
+    with keelhaul.Client(timeout=TIMEOUT_S) as own:
+        reader = own.reader(bucket, "a")
+    assert reader.read() == b"bytes"

@@ -7,6 +7,7 @@ import inspect
 import io
 import os
 import signal
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -16,7 +17,7 @@ import keelhaul
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from conftest import TIMEOUT_S
+from conftest import TIMEOUT_S, run
 
 LAYERS = ["", "simplecache::", "filecache::", "blockcache::", "simplecache::filecache::"]
 
@@ -417,3 +418,20 @@ def test_p5_a_transaction_may_have_more_files_than_its_client_has_slots(client, 
                 file.writelines([body[:70_000], body[70_000:]])
         assert fs.cat(f"{bucket}/input") == large and not fs.exists(f"{bucket}/out")
     assert fs.cat(list(bodies)) == bodies
+
+
+def test_a_disk_that_fills_spoils_no_transaction_whose_files_are_closed(fs, bucket):
+    script = f"""if True:
+        import contextlib, fsspec, resource
+        fs, other = [fsspec.filesystem("kh", skip_instance_cache=True) for _ in range(2)]
+        with fs.transaction:
+            for it in range(70):
+                with fs.open("{bucket}/" + str(it), "wb") as file:
+                    file.writelines([bytes(70_000), b"tail"])
+            resource.setrlimit(resource.RLIMIT_FSIZE, (100, 100))
+            with contextlib.suppress(OSError), other.transaction:
+                other.open("{bucket}/large", "wb").write(bytes(70_000))
+                raise AssertionError
+    """
+    run(sys.executable, "-B", "-c", script)
+    assert list(fs.cat(fs.find(bucket)).values()) == [bytes(70_000) + b"tail"] * 70

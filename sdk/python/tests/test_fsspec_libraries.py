@@ -257,6 +257,14 @@ def test_p2_c_the_end_mark_of_a_dropped_writer_saves_nothing(fs, old, kind, buff
         stream.close()
 
 
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("rows", [b"", b"half"])
+def test_p2_c_a_dropped_stream_is_not_taken_for_the_text_wrapper_before_it(fs, old, rows):
+    for text in [io.TextIOWrapper(fs.open("/".join(old), "wb")), fs.open("/".join(old), "w")]:
+        text.write("header")
+        pa.output_stream(text.detach(), buffer_size=65536).write(rows)
+
+
 def test_what_arrow_writes_with_no_end_mark_needs_a_block(fs, old):
     file = fs.open("/".join(old), "wb")
     pyarrow.csv.write_csv(TABLE, file)
@@ -265,6 +273,19 @@ def test_what_arrow_writes_with_no_end_mark_needs_a_block(fs, old):
     with fsspec.open(url := f"kh://{old[0]}/csv", "wb") as file:
         pyarrow.csv.write_csv(TABLE, file)
     assert pyarrow.csv.read_csv(fs.open(url)) == TABLE
+    with fsspec.open_files(f"{url}-*", "wb", num=1) as [file]:
+        pyarrow.csv.write_csv(TABLE, file)
+    with pytest.raises(KeyError), fsspec.open_files(f"{url}-*", "wb", num=1) as [file]:
+        pyarrow.csv.write_csv(TABLE[:1], file)
+        raise KeyError
+    assert pyarrow.csv.read_csv(fs.open(f"{url}-0")) == TABLE
+
+
+@needs_pandas
+@pytest.mark.filterwarnings("ignore")
+def test_pandas_saves_the_first_version_of_feather(bucket):
+    TABLE.to_pandas().to_feather(url := f"kh://{bucket}/a", version=1)
+    assert len(pd.read_feather(url)) == len(TABLE)
 
 
 def test_duckdb_neither_overtakes_a_transactions_write_nor_is_overtaken(fs, database, bucket):

@@ -185,3 +185,18 @@ def test_an_async_iterable_is_repeated_only_if_it_starts_anew(
     assert client.get(bucket, "a") == (
         b"".join(noise(9000, it) for it in seeds) if is_whole else b"old"
     )
+
+
+def test_an_async_iterable_that_was_read_to_its_end_may_start_anew_with_another_date(client, old):
+    class Source:
+        async def __aiter__(self):
+            yield dates.pop()
+
+    async def job():
+        own, source = keelhaul.AsyncClient(), Source()
+        for _ in range(2):
+            with pytest.raises(FileExistsError):
+                await own.put(*old, source, if_absent=True)
+
+    dates = [b"2", b"1"]
+    asyncio.run(job())

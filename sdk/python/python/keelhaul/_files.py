@@ -4,6 +4,7 @@ import io
 import threading
 import warnings
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from types import TracebackType
 from typing import IO, Any, NoReturn, Self
 
@@ -93,7 +94,9 @@ class _RawReader(KeepsFailing, io.RawIOBase):
     def _rest(self) -> None:
         """Ends the download. A seek may start another, so its version is still kept."""
         self.abort()
-        self._kept = self._kept or self._pool.keep_version(self._at, self.info.version)
+        # A client that has been closed starts no other.
+        with suppress(ValueError):
+            self._kept = self._kept or self._pool.keep_version(self._at, self.info.version)
 
     def abort(self) -> None:
         if self._download is not None:

@@ -33,7 +33,7 @@ class File(Writer):
         super().__init__(upload)
         self.at, self._opener, self._is_wrapped, self._is_text = at, Job(), False, False
         self._is_under_codec, self._was_asked_readable = False, False
-        self._short_write, self._has_end_mark = b"", False
+        self._short_write, self._has_end_mark, self._flushed_at = b"", False, -1
         self._fetched: set[str] = set()
 
     def readable(self) -> bool:
@@ -44,9 +44,13 @@ class File(Writer):
         # The wrappers of `io` and Arrow ask this as they take a file, and their `close` would pass for
         # the job's own. A `TextIOWrapper` asks `readable` first. It is straight on this file, and so
         # can hide nothing.
-        self._is_text |= self._was_asked_readable
-        self._is_wrapped |= not self._is_text
+        self._is_wrapped |= not self._was_asked_readable
+        self._was_asked_readable, self._flushed_at = False, -1
         return True
+
+    def flush(self) -> None:
+        super().flush()
+        self._flushed_at = self._size
 
     def discard(self) -> None:
         self.abort()
@@ -77,7 +81,9 @@ class File(Writer):
 
     def _is_whole(self) -> bool:
         """Whether this close is one that no failed job's wrapper could have made."""
-        is_vouched = not self._is_wrapped or self._has_end_mark or is_block_ending()
+        # A file that was opened as text passes on the job's own `writable`, and flushes as it closes.
+        is_plain = not self._is_wrapped or (self._is_text and self._flushed_at == self._size)
+        is_vouched = is_plain or self._has_end_mark or is_block_ending("OpenFile", "OpenFiles")
         return is_vouched and not self._opener.is_closing_another_file()
 
     def _on_native_close(self) -> None:

@@ -365,15 +365,15 @@ def _expect_block_ended_well(frames: list[FrameType]) -> None:
     for error in errors:
         error.add_note("A cached file was closed meanwhile, and is not saved.")
         raise error
-    if not is_block_ending() or finalizer() is not None:
+    if not is_block_ending("LocalTempFile", "OpenFile") or finalizer() is not None:
         raise RuntimeError(_UNVOUCHED)
 
 
-def is_block_ending() -> bool:
-    """Whether fsspec calls us as it ends a `with` block of its own."""
+def is_block_ending(*classes: str) -> bool:
+    """Whether fsspec calls us as it ends a `with` block of one of its `classes`."""
     has_ended_well = False
     for frame in _callers_in_fsspec():
-        if frame.f_code.co_qualname in ("LocalTempFile.__exit__", "OpenFile.__exit__"):
+        if frame.f_code.co_qualname in [f"{it}.__exit__" for it in classes]:
             has_ended_well = True
         # One cache may hand a file to the next in a block of its own, which is no sign.
         elif frame.f_code.co_name in ("commit", "commit_many", "complete"):

@@ -9,7 +9,7 @@ def is_end_mark(before: bytes, last: bytes) -> bool:
 
     Any buffer or codec on their way would have merged them, so its writer has made them itself.
     """
-    if last in (b"PAR1", b"PARE", b"ARROW1"):
+    if last in (b"PAR1", b"PARE", b"ARROW1", b"FEA1"):
         return len(before) == 4
     return len(last) == 1 and last[0] == len(before) and before.endswith(b"\x03ORC")
 

@@ -3,11 +3,12 @@
 import os
 import tempfile
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any, Self
 from weakref import WeakSet, WeakValueDictionary
 
 from . import _native
+from ._core import _GATHER_BYTES, PIECE_BYTES
 
 _MAX_STREAMING = 64
 
@@ -22,19 +23,24 @@ class _Turn:
 
 class _Spool:
     def __init__(self) -> None:
-        self._file, self._lock = tempfile.TemporaryFile(), threading.Lock()
+        self._file = tempfile.TemporaryFile(buffering=0)
+        self._lock, self._size = threading.Lock(), 0
 
     def add(self, data: bytes) -> tuple[int, int]:
         with self._lock:
-            offset = self._file.seek(0, os.SEEK_END)
-            self._file.write(data)
-            self._file.flush()
-        return offset, len(data)
+            offset, self._size = self._size, self._size + len(data)
+        written = 0
+        while written < len(data):
+            written += os.pwrite(self._file.fileno(), data[written:], offset + written)
+        return offset, offset + written
 
-    def read(self, offset: int, size: int) -> bytes:
-        with self._lock:
-            self._file.seek(offset)
-            return self._file.read(size)
+    def read(self, offset: int, end: int) -> Iterator[bytes]:
+        while offset < end:
+            piece = os.pread(self._file.fileno(), min(end - offset, PIECE_BYTES), offset)
+            if not piece:
+                raise OSError("the transaction's temporary file has been cut short")
+            offset += len(piece)
+            yield piece
 
     def __del__(self) -> None:
         self._file.close()
@@ -44,13 +50,17 @@ class _SpooledUpload:
     """Stands in for an upload, and starts that only to finish it."""
 
     def __init__(self, start: Callable[[], _native.Upload]):
-        self._start = start
-        self._pieces: list[tuple[int, int]] = []
+        self._start, self._tail = start, b""
+        self._extents: list[tuple[int, int]] = []
         self._spool: _Spool | None = _spools.get(os.getpid()) or _Spool()
         _spools[os.getpid()] = self._spool
 
     def write(self, data: bytes) -> Self:
-        self._pieces.append(self._open_spool().add(data))
+        spool, self._tail = self._open_spool(), self._tail + data
+        # A file's last bytes come only during the commit, which must not fail for lack of room.
+        if len(data) >= _GATHER_BYTES:
+            self._extents.append(spool.add(self._tail))
+            self._tail = b""
         return self
 
     def wait(self) -> None:
@@ -58,8 +68,10 @@ class _SpooledUpload:
 
     def finish(self) -> Any:
         spool, upload = self._open_spool(), self._start()
-        for piece in self._pieces:
-            upload.write(spool.read(*piece)).wait()
+        for extent in self._extents:
+            for piece in spool.read(*extent):
+                upload.write(piece).wait()
+        upload.write(self._tail).wait()
         return upload.finish()
 
     def close(self) -> None:

@@ -9,7 +9,7 @@ from weakref import WeakValueDictionary
 from fsspec import asyn, transaction
 
 from ._fsspec_job import is_native_thread
-from .errors import Error, _from_kind
+from .errors import _from_kind
 
 _begun: ContextVar[tuple["Transaction", ...]] = ContextVar("keelhaul_transactions", default=())
 """Those of this thread or task, or of the one that started it. Some may have ended."""
@@ -63,7 +63,7 @@ def _commit_all(files: list[Any]) -> None:
     for count, file in enumerate(files):
         try:
             file.commit()
-        except Error as error:
+        except OSError as error:
             if not count:
                 raise
             reason = (

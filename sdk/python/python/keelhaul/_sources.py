@@ -45,8 +45,9 @@ def repeatable(file: IO[bytes], to: Destination) -> Iterator[Iterator[bytes]]:
 class Reading:
     """What an asynchronous iterable has given in one pass."""
 
-    def __init__(self) -> None:
+    def __init__(self, is_rehearsal: bool = False) -> None:
         self.size, self.checksum, self.has_ended = 0, 0, False
+        self.is_rehearsal = is_rehearsal
 
     def add(self, data: bytes) -> None:
         self.size, self.checksum = self.size + len(data), zlib.crc32(data, self.checksum)
@@ -68,7 +69,11 @@ async def once(
             if may_start_anew:
                 reading.add(data)
             yield data
-        reading.expect(earlier or reading)
+        if earlier and earlier.is_rehearsal:
+            reading.expect(earlier)
+        # One that had been read to its end has no rest to give. Its bytes may differ, as by a date.
+        elif earlier and earlier.size != reading.size:
+            raise ValueError(_SPENT)
         reading.has_ended = True
 
     may_start_anew = not isinstance(source, AsyncIterator)
@@ -95,7 +100,7 @@ async def _rehearse(source: AsyncIterable[Buffer], start: Reading) -> Reading:
     So may the rest of a body that repeats itself. But a source that only goes on has nothing left for
     the next pass.
     """
-    whole = Reading()
+    whole = Reading(is_rehearsal=True)
     async for piece in source:
         data, left = frozen(piece), max(start.size - whole.size, 0)
         whole.add(data[:left])

@@ -628,7 +628,10 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     def open(self, path: Any, mode: str = "rb", *arguments: object, **options: object) -> Any:
         if "r" not in mode:
             expect_no_folder(path)
-        return super().open(path, mode, *arguments, **options)
+        opened = super().open(path, mode, *arguments, **options)
+        if isinstance(beneath := getattr(opened, "buffer", None), File):
+            beneath._is_text = True
+        return opened
 
     def _open(self, path, mode="rb", block_size=None, autocommit=True, **options):
         if mode == "rb":
