@@ -646,6 +646,7 @@
 - [Two moves at once replaced each other's file on a drive that ignores case](bugs/two-moves-replace-each-others-file.md).
 - [What a person typed was misread, or was accepted and failed later](bugs/typed-values-are-misread.md).
 - [An undo destroyed the version that it replaced](bugs/undo-destroys-what-is-not-kept.md).
+- [An undo took a fast clock for a later write](bugs/undo-takes-a-fast-clock-for-a-later-write.md).
 - [One future that was not polled blocked every new operation of a Rust client](bugs/unpolled-waiter-blocks-the-whole-client.md).
 - [`cluster up` waited in vain for nodes that were started under another group](bugs/up-waits-in-vain-for-another-group.md).
 - [Uploads that shared a slow link timed out while they were sending](bugs/uploads-on-a-slow-link-time-out-while-they-move.md).
@@ -752,6 +753,7 @@
 - [Benchmarks of erasure coding](runs/coding.md).
 - [Failover, the mirror, undo and links: the last runs, and the earlier ones](runs/failover-mirror-undo-and-links.md).
 - [Benchmarks of the first version, beside Ceph and SeaweedFS](runs/first-version.md).
+- [The clients of `ef32bf44` and `195dfb0a` against a later server](runs/older-clients.md).
 - [Benchmarks of overload](runs/overload.md).
 - [The runs behind the published figures](runs/published-figures.md).
 - [The farm on hundreds of machines](runs/scale.md).
