@@ -30,7 +30,7 @@ pub struct Restraints {
     /// No bucket is to be public.
     pub(super) begins_closed: bool,
     /// Abandoned members may still serve.
-    pub(super) leaves_island: bool,
+    pub leaves_island: bool,
 }
 
 impl Recovery {

@@ -4,7 +4,7 @@ use std::io::Cursor;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelhaul_admin::recovery::{Plan, Recovery, Retired};
+use keelhaul_admin::recovery::{Plan, Recovery, Restraints, Retired};
 use keelhaul_node::Role;
 use tokio::time::{sleep, timeout};
 
@@ -140,12 +140,13 @@ impl Rollbacks<'_> {
         self.reinstall(&reached);
 
         let roster = world.roster.borrow().clone();
-        let restraints = &Default::default();
+        let mut restraints = Restraints::default();
+        restraints.leaves_island = plan.replaces_token_key;
         let load = recovery.load(
             retired.next_generation,
             &roster,
             Cursor::new(salvage),
-            restraints,
+            &restraints,
             retired.at,
         );
         let loaded = timeout(PATIENCE, load).await;
