@@ -353,11 +353,9 @@ mod tests {
     #[test]
     fn nodes_that_have_never_answered_and_have_no_group_do_not_count() {
         let node = |(id, disk_id)| StorageNode { id: NodeId(id), disk_id, ..Default::default() };
-        let map = ClusterMap {
-            storage_nodes: [(1, 7), (2, 0), (3, 0)].map(node).into(),
-            groups: vec![Group { members: vec![NodeId(2)], ..Default::default() }],
-            ..Default::default()
-        };
+        let mut map = ClusterMap::default();
+        map.storage_nodes = [(1, 7), (2, 0), (3, 0)].map(node).into();
+        map.groups = vec![Group { members: vec![NodeId(2)], ..Default::default() }];
         assert_eq!(Vec::from_iter(serving_nodes(&map).iter().map(|it| it.id.0)), [1, 2]);
     }
 
