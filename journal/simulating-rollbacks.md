@@ -75,6 +75,8 @@ another node then lost its disk. And a put lost its gateway in the crash, and wa
 chunks. The operator then replaced that copy with the latest disks, which had the first attempt's record, and the
 recovery said that it lost confirmed writes. The operator now follows the status in those two cases as well.
 
+The second of those was [a bug](bugs/confirmed-retry-loses-its-bytes.md), which the simulated operator no longer avoids.
+
 A third kind was the simulator's own. It gave a shard's first creation no mark, so its notes passed for those of
 its successor, which stopped.
 

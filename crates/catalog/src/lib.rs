@@ -39,6 +39,7 @@ pub use client::purge::{Purged, Retention};
 pub use client::request::{Source, WriteRequest};
 pub use client::revocation::Author;
 pub use client::scanner::{Cursor, Garbage, MultipartState, Page, Reference, Scanner, Unfinished};
+pub use client::succession::Succession;
 pub use client::usage::totals::Totals;
 pub use client::versions::SetRequest;
 pub use client::waiter::Waiter;

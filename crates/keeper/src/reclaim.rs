@@ -10,7 +10,7 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_catalog::Garbage;
+use keelhaul_catalog::{Garbage, Succession};
 use keelhaul_model::GroupId;
 use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
 use keelhaul_model::column::Holder;
@@ -91,10 +91,16 @@ impl Reclaimer<'_> {
             futures::stream::iter(notes).map(|note| self.0.storage.known_chunks(&note.layout));
         let chunks = reads.buffer_unordered(PARALLEL_MANIFESTS).concat().await;
         let uploads = uploads_of(chunks.iter().map(ChunkKey::of));
-        Ok(unnamed(
-            &chunks,
-            &self.named_by(&self.0.catalog.collector().collect(notes, &uploads).await?).await?,
-        ))
+        let collector = self.0.catalog.collector();
+        let orphans =
+            unnamed(&chunks, &self.named_by(&collector.collect(notes, &uploads).await?).await?);
+        let ids = orphans.iter().map(|it| it.key.id()).collect();
+        self.record(collector.succession(&notes[0].owner, ids).await?.as_slice()).await?;
+        Ok(orphans)
+    }
+
+    async fn record(self, all: &[Succession]) -> Result<(), Error> {
+        Ok(successions::record(&self.0.storage, &self.0.map(), &Succession::pages(all)).await?)
     }
 
     /// The same for the notes of replaced and deleted versions, all of whose chunks can go.
@@ -234,7 +240,10 @@ impl Reclaimer<'_> {
         let prove = async |(owner, keys)| {
             let owner = &owner;
             let orphans = async {
-                self.orphans_among(owner, self.over(owner, keys, &abandoned).await?).await
+                let keys =
+                    self.orphans_among(owner, self.over(owner, keys, &abandoned).await?).await?;
+                let ids = keys.iter().map(|key| key.id()).collect();
+                Ok((keys, self.0.catalog.collector().succession(owner, ids).await?))
             };
             let spare = |error: &Error| tracing::debug!(%error, "sparing a name's chunks");
             let proof =
@@ -242,11 +251,17 @@ impl Reclaimer<'_> {
             if proof.is_none() {
                 *self.0.proof_failed_at.lock() = Some(Instant::now());
             }
-            proof.or((!is_urgent).then(Vec::new))
+            proof.or((!is_urgent).then(Default::default))
         };
         let proofs =
             futures::stream::iter(by_name(candidates)).map(prove).buffer_unordered(PARALLEL_PROOFS);
-        proofs.scan((), |(), proof| ready(proof)).concat().await.into_iter().collect()
+        let mut proofs: Vec<_> = proofs.scan((), |(), proof| ready(proof)).collect().await;
+        let successions = Vec::from_iter(proofs.iter().filter_map(|it| it.1.clone()));
+        if let Err(error) = self.record(&successions).await {
+            tracing::debug!(%error, "sparing the orphans of names that have objects");
+            proofs.retain(|(_, succession)| succession.is_none());
+        }
+        proofs.into_iter().flat_map(|(keys, _)| keys).collect()
     }
 
     /// Those of `keys` whose uploads are fenced, or are `abandoned` and hold no checkpoint.

@@ -1,8 +1,11 @@
 //! A catalog that goes back to before an overwrite, after the old bytes have been collected.
 
+use std::fs;
+
 use keelhaul_client::{Condition, ErrorKind, PutOptions, SetOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
-use keelhaul_lab::{KIB, MIB, random_bytes};
+use keelhaul_lab::folders::{change_folders, copy_aside, exchange};
+use keelhaul_lab::{Cluster, KIB, MIB, random_bytes};
 
 use crate::restores::{back_up, farm};
 use crate::{count, members, save, snapshot};
@@ -79,4 +82,43 @@ async fn a_restore_takes_a_successor_only_where_bytes_are_gone_and_it_may_share_
     for (name, body) in names.into_iter().zip([&old, &old, &new]) {
         farm.assert_holds(name, body).await;
     }
+}
+
+/// The first attempt commits. Its notes are taken back, as if they had never arrived.
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_a_retry_that_an_old_copy_has_confirmed_keeps_its_bytes_if_the_first_attempt_is_salvaged()
+ {
+    let cluster = Cluster::builder().storage(3).catalog_shards(1).set("keeper.abandon_after=2s");
+    let mut farm = Farm::on(cluster.start(), |_| {}).await;
+    let put = async |farm: &Farm| {
+        farm.client.put(BUCKET, "a", random_bytes(1, KIB), keyed("put")).await.unwrap()
+    };
+    let cluster = &farm.cluster;
+    cluster.kill_all();
+    let storage = cluster.names("storage");
+    let files = storage
+        .iter()
+        .flat_map(|node| ["notes-0", "notes-1"].map(|it| cluster.node(node).data_dir.join(it)));
+    let notes = Vec::from_iter(files.map(|file| (fs::read(&file).unwrap(), file)));
+    change_folders(cluster, 0, copy_aside);
+    cluster.start_all();
+    put(&farm).await;
+
+    cluster.kill_all();
+    notes.iter().for_each(|(bytes, file)| fs::write(file, bytes).unwrap());
+    change_folders(cluster, 0, exchange);
+    cluster.launch(&[storage, cluster.names("gateway")].concat());
+    put(&farm).await;
+    farm.put("later", &random_bytes(2, 10)).await;
+    cluster.start_all();
+    wait_for_bytes(&farm, KIB + 10);
+
+    change_folders(cluster, 0, exchange);
+    cluster.recover(&[]);
+    farm.client = connect(&farm.cluster, |_| {}).0;
+    farm.assert_holds("a", &random_bytes(1, KIB)).await;
+    farm.put("a", &random_bytes(3, KIB)).await;
+    put(&farm).await;
+    farm.assert_holds("a", &random_bytes(3, KIB)).await;
+    farm.cluster.wait_healthy();
 }

@@ -302,7 +302,7 @@ impl Collector<'_> {
         self.0.execute(Destination::At(at.as_bytes()), action, &mut self.0.retry()).await?.is_done()
     }
 
-    async fn position(self, owner: &Owner) -> Result<NamePosition> {
+    pub(super) async fn position(self, owner: &Owner) -> Result<NamePosition> {
         self.0.position(owner.bucket_id, &owner.name, &mut self.0.retry()).await
     }
 }

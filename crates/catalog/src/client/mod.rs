@@ -28,7 +28,7 @@ pub(crate) mod revocation;
 pub(crate) mod router;
 pub(crate) mod scanner;
 mod settings;
-mod succession;
+pub(crate) mod succession;
 pub(crate) mod usage;
 pub(crate) mod versions;
 pub(crate) mod waiter;

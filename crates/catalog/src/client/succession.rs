@@ -1,10 +1,11 @@
 //! What takes the place of a version whose chunks are about to be deleted.
 //!
 //! An old copy of a shard, or a backup, may still have that version's record. So the keeper first leaves
-//! the name's present record on storage nodes, where a recovery finds it.
+//! the name's present record on storage nodes, where a recovery finds it. It does so for a dead attempt's
+//! chunks too, since other folders of the shard may have that attempt's unconfirmed commit.
 
 use bytes::Bytes;
-use keelhaul_model::chunk::Layout;
+use keelhaul_model::chunk::{ChunkId, Layout, Owner};
 use prost::Message;
 
 use super::router::Destination;
@@ -22,22 +23,33 @@ pub(super) struct SuccessionPage {
     pub(super) successions: Vec<Succession>,
 }
 
+/// A name's record, and chunks of that name that it does not have.
 #[derive(Clone, PartialEq, Message)]
-pub(super) struct Succession {
+pub struct Succession {
     /// The object's row, as its shard had it.
     #[prost(bytes = "bytes", tag = "1")]
     pub(super) key: Bytes,
     #[prost(bytes = "bytes", tag = "2")]
     pub(super) value: Bytes,
-    /// The [`fingerprint`] of each earlier layout of that name whose chunks were about to go.
+    /// The [`fingerprint`] of each chunk that was about to go. For a version, its first stands for all.
     #[prost(fixed64, repeated, tag = "3")]
     pub(super) freed: Vec<u64>,
 }
 
-/// Stands for a layout, if that has any chunk. Versions have all their chunks in common, or none.
-pub(super) fn fingerprint(layout: &Layout) -> Option<u64> {
-    let id = layout.extents.first()?.chunk?.id?;
+impl Succession {
+    /// What storage nodes are to be given.
+    pub fn pages(all: &[Self]) -> Vec<Bytes> {
+        let page = |it: &[Self]| SuccessionPage { successions: it.to_vec() }.encode_to_vec().into();
+        all.chunks(NAMES_PER_PAGE).map(page).collect()
+    }
+}
+
+fn fingerprint(id: ChunkId) -> Option<u64> {
     Some(id.upload?.random.wrapping_add(id.sequence.into()))
+}
+
+pub(super) fn fingerprints(layout: &Layout) -> impl Iterator<Item = u64> {
+    layout.extents.iter().filter_map(|extent| fingerprint(extent.chunk?.id?))
 }
 
 impl Collector<'_> {
@@ -49,16 +61,30 @@ impl Collector<'_> {
         let ranges = names.chunk_by(|a, b| std::sync::Arc::ptr_eq(&a[0].range, &b[0].range));
         let mut pages = Vec::new();
         for names in Vec::from_iter(ranges.flat_map(|it| it.chunks(NAMES_PER_PAGE))) {
-            let page = self.page_of(names).await?;
-            if !page.successions.is_empty() {
-                pages.push(page.encode_to_vec().into());
-            }
+            pages.extend(Succession::pages(&self.page_of(names).await?));
         }
         Ok(pages)
     }
 
+    /// The same for `orphans` of one name.
+    pub async fn succession(
+        self,
+        owner: &Owner,
+        orphans: Vec<ChunkId>,
+    ) -> Result<Option<Succession>> {
+        if orphans.is_empty() {
+            return Ok(None);
+        }
+        let (position, retry) = (self.position(owner).await?, &mut self.0.retry());
+        let (place, key) = (Destination::At(position.as_bytes()), position.object());
+        let (_, _, mut answer) = self.0.read(place, retry, |_| Query::keys([key.clone()])).await?;
+        let Some(value) = answer.values.pop().flatten() else { return Ok(None) };
+        let freed = orphans.into_iter().filter_map(fingerprint).collect();
+        self.0.confirm(place).await.map(|()| Some(Succession { key, value, freed }))
+    }
+
     /// Each of `names` has the notes of one name, and all were found in one range.
-    async fn page_of(self, names: &[&[&Garbage]]) -> Result<SuccessionPage> {
+    async fn page_of(self, names: &[&[&Garbage]]) -> Result<Vec<Succession>> {
         let key_of = |notes: &&[&Garbage]| NamePosition::within(&notes[0].key[1..]).object();
         let (keys, scanned) = (Vec::from_iter(names.iter().map(key_of)), &names[0][0].range);
         let (place, retry) = (Destination::At(&scanned.start), &mut self.0.retry());
@@ -68,9 +94,9 @@ impl Collector<'_> {
         }
         let mut successions = Vec::new();
         for ((key, value), notes) in keys.into_iter().zip(answer.values).zip(names) {
-            let freed = notes.iter().filter_map(|it| fingerprint(&it.layout)).collect();
+            let freed = notes.iter().filter_map(|it| fingerprints(&it.layout).next()).collect();
             successions.extend(value.map(|value| Succession { key, value, freed }));
         }
-        self.0.confirm(place).await.map(|()| SuccessionPage { successions })
+        self.0.confirm(place).await.map(|()| successions)
     }
 }

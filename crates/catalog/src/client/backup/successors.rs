@@ -12,7 +12,7 @@ use prost::Message;
 use super::file::{Reader, Row};
 use super::versions::VersionRows;
 use super::{Backup, BackupError};
-use crate::client::succession::{Succession, SuccessionPage, fingerprint};
+use crate::client::succession::{Succession, SuccessionPage, fingerprints};
 use crate::format::keys::{NamePosition, Space};
 use crate::format::records::{Kept, Record};
 use crate::format::{decode, encode};
@@ -60,10 +60,14 @@ impl<R: Read + Seek> Backup<R> {
         while !names.is_empty()
             && let Some(page) = second_pass.try_next().await?
         {
-            for Succession { key, value, .. } in page {
+            for Succession { key, value, freed } in page {
                 let Some(Replacement { record, .. }) = names.get_mut(&key) else { continue };
                 let other: Record = decode(&Bytes::copy_from_slice(&value))?;
-                if other.info.version > record.info.version {
+                // Other folders of the shard may have given it any version.
+                let is_retry = (other.info.size, other.info.checksum)
+                    == (record.info.size, record.info.checksum)
+                    && fingerprints(&record.layout).any(|it| freed.contains(&it));
+                if other.info.version > record.info.version || is_retry {
                     *record = other;
                 }
             }
@@ -83,7 +87,7 @@ impl<R: Read + Seek> Backup<R> {
                 continue;
             }
             let record: Record = decode(&value)?;
-            if fingerprint(&record.layout).is_some_and(|it| freed.contains(&it)) {
+            if fingerprints(&record.layout).any(|it| freed.contains(&it)) {
                 let receipt = (!record.key.is_empty()).then(|| Row {
                     key: NamePosition::within(&key[1..]).receipt(&record.key),
                     value: encode(&record.receipt()),
@@ -137,6 +141,8 @@ impl Successors {
 impl Replacement {
     fn rows(self, at: &NamePosition) -> Vec<Row> {
         let Self { mut record, receipt, mut kept } = self;
+        // A retry's record holds the receipt that its client was given.
+        let receipt = receipt.filter(|row| row.key != at.receipt(&record.key));
         // One of them is the latest again if all later ones have been removed.
         kept.retain(|(old, _)| old.record.info.id() < record.info.id());
         // An undo has the chunks of one of them, which may not have been shared yet.

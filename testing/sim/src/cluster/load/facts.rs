@@ -47,9 +47,6 @@ pub(crate) struct Facts {
     given_up: RefCell<Vec<(String, String)>>,
     /// When each put that failed, and could not be read, was under way, by its bucket and name.
     unconfirmed: RefCell<BTreeMap<(String, String), Range<Duration>>>,
-    /// The same for those that succeeded after their gateway had died, and with it an attempt that had
-    /// chunks of its own.
-    repeated: RefCell<Vec<Range<Duration>>>,
     doors: RefCell<Vec<Door>>,
     confirmed: Notify,
     /// The highest version so far, and what that was when the last recovery ended.
@@ -246,11 +243,6 @@ impl Facts {
         require!(deleted.is_ok(), Check::Recovery, "{lost:?} cannot be deleted: {deleted:?}");
     }
 
-    /// Whether a put that lost its gateway at about this `time` has succeeded since.
-    pub(crate) fn has_repeated_a_put_of(&self, time: Duration) -> bool {
-        self.repeated.borrow().iter().any(|put| put.contains(&time))
-    }
-
     /// Whether a client gets any answer about some names.
     pub(crate) async fn is_answered(&self, client: &Client) -> bool {
         let ask = async |number: usize| {
@@ -278,9 +270,6 @@ impl Facts {
             self.unconfirmed.borrow_mut().insert((bucket, name), began..kernel::now());
             return false;
         };
-        if door.process() != witness {
-            self.repeated.borrow_mut().push(began..kernel::now());
-        }
         require!(version > earlier, Check::Rollback, "v{version} follows a recovery at v{earlier}");
         self.highest_version.update(|highest| highest.max(version));
         self.learn(Fact { bucket, name, exists: true, time: began..kernel::now(), witness });

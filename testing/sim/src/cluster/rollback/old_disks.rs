@@ -212,8 +212,7 @@ impl Rollbacks<'_> {
             return true;
         }
         count("rollback: a shard stopped");
-        // Those are not the latest for a put that they have begun, and that a copy has then confirmed.
-        if kernel::chance(0.5) && !self.facts.has_repeated_a_put_of(lost_time.end) {
+        if kernel::chance(0.5) {
             tracing::info!("THE LATEST DISKS ARE BACK");
             put_in(latest);
             if self.await_service().await {
