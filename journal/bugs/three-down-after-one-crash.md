@@ -13,6 +13,8 @@ on counts its writes in `/dev/shm`, before it acknowledges each. The next run tr
 not do, since a disk that is refilled counts from nothing. Nor would both, since the member may have run on another machine meanwhile. So one other
 member must also say that it has heard no later run. It says so only of a run that has answered it since it last heard any other, because words can come late.
 
+At first the new run asked only once, before it said anything else. An independent test paused the other member just then, and the shard stayed down. It now asks until it has caught up.
+
 A machine that is restored with its memory has a count as old as its disk. Other members notice that, unless its process crashes before it hears
 them. Its leader is then cold, and the notes judge.
 
@@ -20,7 +22,7 @@ them. Its leader is then cold, and the notes judge.
 
 **What is left.** A power cut, a container whose `/dev/shm` is new, and a second crash in the moment before the other member has heard the new run.
 
-**Cost.** One `ftruncate` for each write to the log, and one more sync at each start. After a crash, a start takes up to a second longer if other members hang.
+**Cost.** One `ftruncate` for each write to the log, and one more sync at each start.
 A crash after which the folder is replaced leaves a file with no blocks in `/dev/shm`. Speed was not measured.
 
 **Tests.** `p1_f_three_with_one_dead_ride_out_crashes_but_take_no_copy_from_before_one`, and

@@ -440,6 +440,16 @@ async fn p1_f_three_with_one_dead_ride_out_crashes_but_take_no_copy_from_before_
         ledger.save(20).await;
     }
 
+    crate::snapshots::freeze(&shard.members[0]);
+    shard.kill(&[crashed]);
+    shard.launch(&[crashed]);
+    for _ in 0..2 {
+        shard.stay_silent(&[crashed], NEEDS_MEMBERS).await;
+    }
+    shard.members[0].signal(Signal::CONT);
+    shard.wait_until_healthy().await;
+    ledger.save(20).await;
+
     shard.copy_disk_and_kill(crashed, &[]);
     ledger.save(20).await;
     shard.kill(&[crashed]);

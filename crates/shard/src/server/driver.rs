@@ -133,6 +133,7 @@ impl<E: Engine> Driver<E> {
                 let _ = caller.send(self.member.standing());
             }
             Event::HandOver(fit) => _ = self.member.hand_over_among(|id| fit.contains(&id)),
+            Event::DiskIsCurrent => self.member.trust_disk(),
             Event::ProceedWithoutProof => self.member.proceed_without_proof(),
             Event::Failed(error) => return Err(error),
         }

@@ -183,6 +183,9 @@ impl Server {
         let listener = self.node.listen()?;
         // Each is a task of its own, so that none waits for another. They all end with this run.
         let mut tasks = tokio::task::JoinSet::new();
+        if let Some(crashed) = run.crashed_run() {
+            tasks.spawn(run.clone().succeed(crashed));
+        }
         let (shown, retire) = (run.clone(), stop.clone());
         let service =
             Recoverable::new(Some(run.clone()), move || Holdings::of(&shown, &retire).host());

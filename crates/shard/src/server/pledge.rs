@@ -11,17 +11,19 @@
 //!
 //! A machine that loses power leaves none of these, and its disk cannot be told from an earlier copy.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use keelhaul_catalog::transport::remote::protocol::{Operation, Request};
-use tokio::time::timeout;
+use keelhaul_catalog::transport::remote::protocol::{Operation, Request, Runs};
+use tokio::time::{sleep, timeout};
 
 use super::peers::Purpose;
-use super::{Run, blocking};
+use super::{Event, Run, blocking};
 use crate::engine::{Engine, Log, Pledge};
 use crate::member::{DiskError, MemberId};
+use crate::timers::RETRY_AFTER;
 
 /// The holder of the third kind of pledge. No member has this number.
 const MACHINE: u64 = 0;
@@ -53,15 +55,28 @@ impl<E: Engine> Run<E> {
     /// Must come before this run says anything else, since that would void the pledge.
     pub(super) async fn redeem_pledge(&self) -> bool {
         let Some(Pledge { holder, token }) = self.log.pledge() else { return false };
-        if holder == MACHINE {
-            let ask = |peer| self.ask(peer, Operation::IsLastRun(token));
-            let answers = FuturesUnordered::from_iter(self.server.settings.peers().map(ask));
-            return self.log.take_live_count(token).is_some_and(|count| self.log.count() >= count)
-                && answers.any(std::future::ready).await;
-        }
         let holder = self.server.settings.peers().find(|id| id.0 == holder);
         let Some(holder) = holder else { return false };
         self.ask(holder, Operation::RedeemPledge(token)).await
+    }
+
+    /// The run that has crashed, if the log has all its writes. Must come before this run writes any.
+    pub(super) fn crashed_run(&self) -> Option<u64> {
+        let run = self.log.pledge().filter(|it| it.holder == MACHINE)?.token;
+        (self.log.count() >= self.log.take_live_count(run)?).then_some(run)
+    }
+
+    /// Asks the others whether any run has come since the `earlier` one, for as long as that matters.
+    pub(super) async fn succeed(self: Arc<Self>, earlier: u64) {
+        let runs = Runs { earlier, present: self.tallies.own_run() };
+        while self.status.read().waiting.is_some() {
+            sleep(RETRY_AFTER).await;
+            let ask = |peer| self.ask(peer, Operation::AreSuccessive(runs));
+            let answers = FuturesUnordered::from_iter(self.server.settings.peers().map(ask));
+            if answers.any(std::future::ready).await {
+                return self.tell(Event::DiskIsCurrent).await;
+            }
+        }
     }
 
     /// A holder that takes longer delays a stop or a start by this much, and then counts as absent.

@@ -122,8 +122,8 @@ impl<E: Engine> Service for Run<E> {
             (Some(Operation::RedeemPledge(token)), Caller::Member(id, ..)) => {
                 Ok(self.verdict(self.server.pledges.take(*id) == Some(*token)))
             }
-            (Some(Operation::IsLastRun(run)), Caller::Member(id, ..)) => {
-                Ok(self.verdict(self.tallies.last_run(*id) == Some(*run)))
+            (Some(Operation::AreSuccessive(runs)), Caller::Member(id, ..)) => {
+                Ok(self.verdict(self.tallies.run_before(*id, runs.present) == Some(runs.earlier)))
             }
             (Some(Operation::Subscribe(())), Caller::Writer(_)) => {
                 // It joins first, since the driver dismisses subscribers after the leader changes.

@@ -50,6 +50,8 @@ pub(super) enum Event<E: Engine> {
     Order(Order, oneshot::Sender<Option<Standing>>),
     /// One of these members should lead.
     HandOver(Vec<MemberId>),
+    /// The disk has been shown to have all that this member has ever promised.
+    DiskIsCurrent,
     ProceedWithoutProof,
     Failed(DiskError),
 }

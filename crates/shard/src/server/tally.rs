@@ -69,6 +69,8 @@ struct Peer {
     changed_at: u64,
     /// That run has answered since then, so its words are not the late ones of an earlier run.
     is_last: bool,
+    /// The run that it heard before that one, if that was the last in this sense.
+    before: Option<u64>,
 }
 
 impl Tallies {
@@ -81,9 +83,10 @@ impl Tallies {
         self.start.run
     }
 
-    /// The run of a member that is known to have outlived every other that was heard.
-    pub(super) fn last_run(&self, of: MemberId) -> Option<u64> {
-        Some(self.peers.lock().get(&of).filter(|peer| peer.is_last)?.last_heard?.run)
+    /// The run of a member that outlived all others that were heard before its `present` one, if that is known.
+    pub(super) fn run_before(&self, of: MemberId, present: u64) -> Option<u64> {
+        let peers = self.peers.lock();
+        peers.get(&of).filter(|peer| peer.last_heard.is_some_and(|it| it.run == present))?.before
     }
 
     pub(super) fn to_send(&self, to: MemberId) -> Tally {
@@ -102,6 +105,7 @@ impl Tallies {
         let mut peers = self.peers.lock();
         let peer = peers.entry(from).or_default();
         if peer.last_heard.is_none_or(|last| last.run != theirs.run) {
+            peer.before = peer.last_heard.filter(|_| peer.is_last).map(|last| last.run);
             (peer.changed_at, peer.is_last) = (peer.received, false);
         }
         peer.is_last |=
@@ -168,9 +172,11 @@ mod tests {
         let (earlier, later, other) = (Tallies::new(5), Tallies::new(9), Tallies::new(5));
         talk(&later, &other);
         send(&earlier, &other);
-        assert_eq!(other.last_run(PEER), None);
         assert_eq!(send(&other, &later), Verdict::Ignore);
         talk(&later, &other);
-        assert_eq!(other.last_run(PEER), Some(later.own_run()));
+        assert_eq!(other.run_before(PEER, later.own_run()), None);
+        let next = Tallies::new(12);
+        send(&next, &other);
+        assert_eq!(other.run_before(PEER, next.own_run()), Some(later.own_run()));
     }
 }

@@ -132,10 +132,21 @@ pub enum Operation {
     /// the member can reach.
     #[prost(message, tag = "17")]
     Reach(keelhaul_model::note::WitnessList),
-    /// Among members only: the response has one empty answer if this is the caller's last run to have
-    /// been heard.
-    #[prost(fixed64, tag = "18")]
-    IsLastRun(u64),
+    /// Among members only: the response has one empty answer if no run of the caller's was heard between
+    /// these two.
+    #[prost(message, tag = "18")]
+    AreSuccessive(Runs),
+}
+
+/// The random numbers of two runs of a member.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Runs {
+    /// One that has crashed.
+    #[prost(fixed64, tag = "1")]
+    pub earlier: u64,
+    /// The one that asks.
+    #[prost(fixed64, tag = "2")]
+    pub present: u64,
 }
 
 /// The credit that each end of a [subscription's](Operation::Subscribe) stream keeps open.
