@@ -10,6 +10,9 @@
 leader of their own for that. They are told only of confirmed writes, and an opening judges their marks after it has replayed the tails, so
 they stop no shard that has or gets back all its writes. They also cover a loss of which one note is on an old disk, and the others are silent.
 
+At first `recover` did not read these notes. An independent test ran it on such a cluster before that had started, and a revoked token worked again.
+It now does, as `p1_h_a_recovery_names_a_loss_that_only_the_neighbours_know_of` shows.
+
 | Other ways, none of them built | Why not |
 |---|---|
 | Gateways or keepers write the marks as rows of the root. | A copy of the root that took such a write would outdate its latest folders. And the test kills the keepers first. |

@@ -4,7 +4,8 @@ use keelhaul_lab::harness::Harness;
 use keelhaul_lab::wait_until;
 
 use crate::scene::{
-    OTHER, ROOT, copy_while_paused, expect_all, expect_no_denial, expect_stop, save, with_shards,
+    OTHER, ROOT, copy_while_paused, dir, expect_all, expect_no_denial, expect_stop, save,
+    with_shards,
 };
 
 /// Leaves every node down, with `struck` and the storage nodes on copies from before some writes.
@@ -57,4 +58,14 @@ fn p1_h_a_root_that_goes_back_with_every_storage_node_is_stopped_by_one_member_o
     cluster.launch(&["gateway-0", "keeper-0"]);
     expect_no_denial(&cluster, "lost");
     expect_stop(&cluster, 0);
+}
+
+#[test]
+fn p1_h_a_recovery_names_a_loss_that_only_the_neighbours_know_of() {
+    let cluster = Harness::start(with_shards(2));
+    lose_writes_with_their_notes(&cluster, ROOT, OTHER[0]);
+    let done = cluster.command().args(["recover", dir(&cluster), "--yes"]).output().unwrap();
+    let said = String::from_utf8([done.stdout, done.stderr].concat()).unwrap();
+    assert!(done.status.success() && said.contains("lacks confirmed writes"), "{said}");
+    assert!(said.contains("The token key will be replaced"), "{said}");
 }

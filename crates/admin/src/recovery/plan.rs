@@ -223,20 +223,27 @@ fn losses(
     let nodes = survey.ledger.posts.values().filter(|post| post.role() == Role::Storage);
     let all_answer = witnesses().count() == nodes.count();
     for copy in best {
-        let notes = BTreeMap::from_iter(witnesses().filter_map(|(_, Visit { account, .. })| {
-            let is_its = |it: &&KeptNote| {
-                it.author.as_ref().is_some_and(|it| it.is_same_creation(copy.author()))
-            };
-            Some((&*account.name, account.notes.iter().find(is_its)?.note.as_ref()?))
-        }));
+        let notes = BTreeMap::from_iter(witnesses().filter_map(|it| note_of(copy, it.1)));
+        let neighbours = survey.reached(Role::Catalog).filter(|it| of(it.1) == generation);
+        let mut confirmed = neighbours.filter_map(|it| note_of(copy, it.1)?.1.mark);
         let loss = match generation < latest {
             true => Some(Loss::Generation),
+            false if confirmed.any(|it| copy.history.lacks(&it, copy.tip.write)) => {
+                Some(Loss::Writes)
+            }
             false => loss_of(&copy.history, copy.tip, &notes, all_answer),
         };
         losses.extend(loss.map(|loss| (copy.author().shard, loss)));
     }
     // Each shard's worst comes last.
     losses.into_iter().collect()
+}
+
+/// The name of a node, and its note of the shard of `copy`.
+fn note_of<'a>(copy: &Copy, Visit { account, .. }: &'a Visit) -> Option<(&'a str, &'a Note)> {
+    let is_its =
+        |it: &&KeptNote| it.author.as_ref().is_some_and(|it| it.is_same_creation(copy.author()));
+    Some((&account.name, account.notes.iter().find(is_its)?.note.as_ref()?))
 }
 
 /// That shows the root to have lost writes, even if no note does yet.

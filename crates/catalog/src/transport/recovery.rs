@@ -114,7 +114,7 @@ pub struct Account {
     /// Of a member that was queried: the index of its last entry that changed any key.
     #[prost(uint64, tag = "7")]
     pub last_write: u64,
-    /// Of a storage node. Their tails say only how far they go.
+    /// Those that it keeps, if a member then for other shards. Their tails say only how far they go.
     #[prost(message, repeated, tag = "10")]
     pub notes: Vec<KeptNote>,
     /// Of a storage node: the ids of the columns that it has chunks of.

@@ -74,7 +74,8 @@ impl<E: Engine> Holdings<E> {
             creation: creation.into_iter().collect(),
             ..Author::default()
         };
-        Ok(Account { name: config.node.name.clone(), tenure, author, ..Account::default() })
+        let (name, notes) = (config.node.name.clone(), self.log.notes());
+        Ok(Account { name, tenure, author, notes, ..Account::default() })
     }
 }
 
