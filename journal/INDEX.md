@@ -377,6 +377,7 @@
 - [One member's bad sector stopped the shard's clock](bugs/bad-sector-stops-the-shards-clock.md).
 - [A cancelled live upload could be saved after its followers had been told that it was not](bugs/cancelled-live-upload-is-saved-after-all.md).
 - [A retry with a chosen key was applied again after `retention`](bugs/chosen-key-is-forgotten.md).
+- [A retry that an old copy had confirmed lost its bytes in a recovery](bugs/confirmed-retry-loses-its-bytes.md).
 - [A gateway that was cut off confirmed puts into a bucket that an override had lost](bugs/cut-off-gateway-writes-to-a-lost-bucket.md).
 - [An override forgot a new shard, or the move of a range](bugs/cut-off-gateway-writes-to-a-lost-shard.md).
 - [Nothing checked a running member's log](bugs/damaged-logs-stay-healthy.md).
@@ -409,6 +410,7 @@
 - [Two sound members of three elected nobody](bugs/member-that-is-catching-up-withholds-its-vote.md).
 - [A catalog member's cache was outside its budget](bugs/members-cache-is-outside-its-budget.md).
 - [A catalog member's program and indexes were outside its budget](bugs/members-program-is-outside-its-budget.md).
+- [A mirror's place holds up public reads while nothing can be confirmed](bugs/mirrors-place-holds-up-public-reads.md).
 - [A missing empty folder made members drop their data](bugs/missing-scratch-folder-is-taken-for-damage.md).
 - [A move to a shard that was cut off took down the names that stayed](bugs/move-takes-down-the-names-that-stay.md).
 - [A new bucket was as public as the one that had just been deleted](bugs/new-bucket-was-as-public-as-the-deleted-one.md).
