@@ -738,6 +738,7 @@
 - [The test of a parked upload's memory failed in one run of six](bugs/parked-upload-test-fails-now-and-then.md).
 - [The simulated operator left a new shard waiting for notes that were gone](bugs/simulated-operator-leaves-a-new-shard-waiting.md).
 - [The simulator took a shard that was added again for the one that had been removed](bugs/simulator-confuses-two-creations-of-a-shard.md).
+- [The simulator's recovery did not wait out an island's leases](bugs/simulator-does-not-wait-for-an-island.md).
 - [The simulator passed although saved objects had vanished](bugs/simulator-misses-lost-records.md).
 - [The simulator crashed in a history with very many restarts](bugs/simulator-runs-out-of-mappings.md).
 - [The simulator wanted health beside a disk that kept losing chunks](bugs/simulator-wants-health-beside-a-disk-that-keeps-losing-chunks.md).

@@ -6,7 +6,7 @@ successor. Verdicts on Rust tests are by reading alone, unless they name a run. 
 | Commit | What had changed | Verdict | Why |
 |---|---|---|---|
 | `2868d828` | The suites ran with no cache. | Restored in part; covered | The tests of revocations have it on. So does the fault suite, which reads back again after a power cut has emptied it. In the rollback, recover and keeper suites it would hide bytes that were wrongly collected, so it stays off. Half of the simulator's histories have it, and so does each of the rig's recoveries and revocations. |
-| `03d5f598`, `c0787d09` | The simulator excused a lost put that had succeeded, and ran `catalog open --without`. | Still laxer in its workload | No put that succeeded or was read is excused. The operator no longer swaps the latest disks in over a copy that has confirmed a retry, which avoids a loss that the README lists. It still opens a shard that waits after one emptied domain and a witness with no note, and every fact must then hold. |
+| `03d5f598`, `c0787d09` | The simulator excused a lost put that had succeeded, and ran `catalog open --without`. | Restored, but for the opening | No put that succeeded or was read is excused. The operator again swaps the latest disks in over a copy that has confirmed a retry. It still opens a shard that waits after one emptied domain and a witness with no note, and every fact must then hold. |
 | `443b5765` | No stop was judged after a list of witnesses had changed during a rollback. | Restored, but for the stop that is right | The simulator records the lost marks on the nodes that left, and excuses only a stop that names one of them and its node. It tells that a mark is lost by the product's `History::lacks`. Failovers run in such histories again. 10,000 seeds pass. |
 | `67fa2bb4` | Deletes do not run while the only storage node is down. | Still laxer | The product has changed. `testing/known-bugs/promises/delete-needs-a-storage-node.py` is the expected failure. |
 | `36d29af2` | The shard suite's raw calls wait for no note. | As strict | They never had. Notes beside refills, damage and rejoining are in the cluster simulator and the fault suite, and `is_first` is in the proof simulator. |
@@ -42,6 +42,25 @@ Five more had changed in their setting:
 | The gateway's suite repeats a scrape of metrics that fails. | Restored, but for the node's own limit | Only a scrape that has lasted 5 s, when a node cuts it off, is repeated. It fails if one in ten gets a 500. The first failure's error was thrown away, and 30 runs on overloaded cores did not repeat it. By reading, that limit is the likely cause: the port is bound before the test begins, nothing evicts a lone connection, and a storage node's scrape waits for its index's lock. |
 | `p4_h_the_chunk_of_a_refused_put...` waits for a guess. | As strict | Every try must be refused and must read the first bytes, and the last must have guessed. That the very first get guesses was never promised. |
 | The rolling restart let the fronts catch up before its encoders exited. | Restored | That went with [the fix](../bugs/ffmpeg-behind-haproxy-loses-its-last-puts.md). |
+
+## Tests that changed after `3cb3b402`
+
+A model read every changed or deleted check that others had written, and ran none for that. Nobody else has read its own restorations, above. These ask for less:
+
+| What changed | Verdict | Why |
+|---|---|---|
+| `write_until_followed` follows with a wait. | Laxer | A follow with no wait no longer waits for the writer's gateway, so five tries would be a race. O-163 still promises that it returns to an overtaken upload that grows, and this test no longer shows that. |
+| The power cuts' audit runs `catalog open` beside two dead machines. | Laxer; never promised | Two silent domains may have the only notes. It does so only in that scene, and only if the status names just those two. |
+| The rig's life of a bucket may get `StorageFull` while the disks are full. | Narrowed | It had excused every step. The head and the delete of an object are judged again, as promise 102 says. |
+| The rig stops a log by removing its bucket, and not by a quota. | As strict | No quota stops a log. The sum is still exact. |
+| A gateway's test gets 48 MiB more. | As strict | That is now set aside for the program, so the budgets and the bounds are as they were. |
+| `o_184_a_full_buffer...` adds up to the gateway's count of gets, and not to 3,000. | As strict on the log | It would now pass a client's needless retry. |
+| The simulator excuses an island that has the root and half of the domains. | Laxer in that, stricter otherwise | The guarantees say so. An island with only the root, or only half of the storage, is no longer excused, which [showed a fault of the simulator](../bugs/simulator-does-not-wait-for-an-island.md). |
+| A quarter of the proof simulator's histories have neighbours. | Restored | The short run has 533, so that 400 still have none. |
+
+Some expect another answer, as exactly, since a fix has changed it: reads stop without half of the storage, an S3 repeat gets its first answer and not 500,
+fsspec refuses a wrapper's close, and a pipe whose writer exits with 1 is not saved. The test of an override cuts the power, since a crash no longer needs one.
+The tests that left `neighbours/full.rs` have only moved. The rest are as strict or stricter.
 
 ## The rig's excuses
 
