@@ -1,20 +1,33 @@
--- The filter `lua.mute`, which discards all that a server sends. haproxy.cfg says what it is for.
+-- The service `lua.mute`, which passes a client's chunked requests on one at a time, and discards
+-- their answers. haproxy.cfg says what it is for.
 
-local Mute = { id = "mute", flags = 0 }
-Mute.__index = Mute
-
-function Mute:new()
-    return setmetatable({}, Mute)
-end
-
-function Mute:start_analyze(_, channel)
-    if channel:is_resp() then
-        filter.register_data_filter(self, channel)
+-- Says whether the request was whole.
+local function copy_request(client, server, line)
+    while line ~= "\r\n" do
+        if line == "" then return false end
+        server:send(line == "Connection: keep-alive\r\n" and "Connection: close\r\n" or line)
+        line = client:getline()
     end
+    server:send(line)
+    repeat
+        line = client:getline()
+        local size = tonumber(line, 16)
+        if not size or size > 1 << 20 then return false end
+        server:send(line .. client:receive(size + 2))
+    until size == 0
+    return true
 end
 
-function Mute:tcp_payload(_, channel)
-    channel:remove()
-end
-
-core.register_filter("mute", Mute, function(class) return class end)
+core.register_service("mute", "tcp", function(client)
+    local is_whole = true
+    while is_whole do
+        local line = client:getline()
+        if line == "" then return end
+        local server = core.tcp()
+        server:settimeout(660)
+        server:connect(client:get_var("txn.http"))
+        is_whole = copy_request(client, server, line)
+        if is_whole then server:receive("*a") end
+        server:close()
+    end
+end)

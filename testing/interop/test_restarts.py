@@ -144,6 +144,21 @@ class Restarts(PrefixCase):
         for name, (_, _, playlist) in kept.items():
             self.assert_plays(self.prefix_url(name) + playlist, 30)
 
+        # A close races with HAProxy's work on the last puts, so it takes many encoders to show that.
+        path, names = urllib.parse.urlsplit(url).path, []
+        for number, (connection, puts) in enumerate([("close", 1), ("keep-alive", 4)] * 150):
+            with socket.create_connection(("127.0.0.1", port)) as encoder:
+                for put in range(puts):
+                    names.append(f"raw/{number}/{put}")
+                    head = (
+                        f"PUT {path}{names[-1]} HTTP/1.1\r\nHost: a\r\nConnection: {connection}\r\n"
+                    )
+                    head += "User-Agent: Lavf/59.27.100\r\nTransfer-Encoding: chunked\r\n\r\n"
+                    for piece in head.encode(), b"1000\r\n", bytes(0x1000), b"\r\n0\r\n\r\n":
+                        encoder.sendall(piece)
+            if number % 10 == 9:
+                self.wait_until("all are saved", lambda: self.names("raw/") == sorted(names))
+
     def start_haproxy(self, port, settings):
         self.spawn("haproxy", "-db", "-q", "-f", ROOT / "deploy/haproxy.cfg", env=settings)
         self.wait_until("HAProxy listens", lambda: listens(port))
