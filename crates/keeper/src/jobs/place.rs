@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::chunk::Health;
+use keelhaul_model::chunk::{Health, NodeStatus};
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::{Epoch, GroupId, NodeId};
 use tokio::time::Instant;
@@ -21,6 +21,9 @@ use crate::{Config, Error, Keeper, gateways, roster};
 
 /// A node that has stalled is tried again after this many times `dead_after`.
 const STALLED_FOR: u32 = 10;
+/// Or sooner, if the share of its disk that is used falls from the first of these to the second.
+const NEARLY_FULL: f64 = 0.9;
+const ROOMY: f64 = 0.8;
 
 /// What a pass knows besides the survey.
 #[derive(Default)]
@@ -34,8 +37,8 @@ pub(super) struct Placement {
     observations: Observations,
     /// The nodes whose disks are failing: which run of the process, and since when.
     failing: HashMap<NodeId, (u64, Instant)>,
-    /// When each node that the map calls stalled was last found to be.
-    stalled: HashMap<NodeId, Instant>,
+    /// When each node that the map calls stalled was last found to be, and whether it has been nearly full.
+    stalled: HashMap<NodeId, (Instant, bool)>,
     announcements: Announcements,
     /// What the last plan was made from, if it left nothing to wait for.
     settled: Option<Basis>,
@@ -55,7 +58,7 @@ impl Placement {
                 && self.failing.get(&node.id).is_some_and(|it| it.1.elapsed() >= dead_after)
         };
         map.policy.maintenance.iter().any(|it| self.announcements.news(it).is_some())
-            || self.stalled.values().any(|last| last.elapsed() > STALLED_FOR * dead_after)
+            || self.stalled.values().any(|(last, _)| last.elapsed() > STALLED_FOR * dead_after)
             || !self.failing.is_empty()
                 && map.storage_nodes.iter().filter(|it| !it.down).any(breaks)
     }
@@ -101,7 +104,7 @@ impl Placement {
             let silence = seen.silences.get(&node.id);
             node.down = silence.is_some_and(|&silence| node.down || silence >= DOWN_AFTER);
             let has_stalled = troubles.stalls.iter().any(|stall| stall.member == node.id);
-            self.judge_copying(node, has_stalled, config);
+            self.judge_copying(node, seen.survey.status(node.id), has_stalled, config);
             let own_state = self.state_of(node, seen, config);
             let state = match own_state {
                 NodeState::Fit if troubles.unreached.contains(&node.id) => NodeState::Unfit,
@@ -130,13 +133,24 @@ impl Placement {
         map.storage_nodes.iter_mut().for_each(|it| it.taken_for_dead &= !returned.contains(&it.id));
     }
 
-    fn judge_copying(&mut self, node: &mut StorageNode, has_stalled: bool, config: &Config) {
+    /// Gateways avoid a stalled node, so one that lacked room is cleared as soon as it has some.
+    fn judge_copying(
+        &mut self,
+        node: &mut StorageNode,
+        status: Option<&NodeStatus>,
+        has_stalled: bool,
+        config: &Config,
+    ) {
         // A new leader knows only what the map says, and begins the time again.
-        let last = self.stalled.remove(&node.id).or(node.stalled.then(Instant::now));
-        let last = has_stalled.then(Instant::now).or(last);
+        let known = self.stalled.remove(&node.id).or(node.stalled.then(|| (Instant::now(), false)));
+        let share = status.map(|it| it.used_bytes as f64 / it.capacity_bytes as f64);
+        let was_full = known.is_some_and(|it| it.1) || share.is_some_and(|it| it >= NEARLY_FULL);
+        let has_got_room = was_full && share.is_some_and(|it| it <= ROOMY);
+        let last =
+            has_stalled.then(Instant::now).or(known.filter(|_| !has_got_room).map(|it| it.0));
         let last = last.filter(|last| last.elapsed() <= STALLED_FOR * config.dead_after.0);
         node.stalled = last.is_some();
-        self.stalled.extend(last.map(|last| (node.id, last)));
+        self.stalled.extend(last.map(|last| (node.id, (last, was_full))));
     }
 
     fn state_of(
@@ -255,7 +269,6 @@ impl Job for Placement {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_model::chunk::NodeStatus;
     use keelhaul_model::{Epoch, ErrorKind};
 
     use super::*;
@@ -291,6 +304,19 @@ mod tests {
     fn update(map: &mut ClusterMap, seen: &Observation) {
         let config = config(roster(4, 6));
         Placement::new(Watch::new().1).update(map, seen, &Troubles::default(), &config);
+    }
+
+    #[test]
+    fn a_node_that_stalled_for_lack_of_room_is_cleared_once_it_has_some() {
+        for (percents, stays) in [([99, 85, 40], false), ([99, 99, 85], true), ([60, 30, 0], true)]
+        {
+            let (mut job, mut node) = (Placement::new(Watch::new().1), StorageNode::default());
+            for (round, used_bytes) in percents.into_iter().enumerate() {
+                let status = NodeStatus { used_bytes, capacity_bytes: 100, ..Default::default() };
+                job.judge_copying(&mut node, Some(&status), round == 0, &config(roster(4, 6)));
+            }
+            assert_eq!(node.stalled, stays, "{percents:?}");
+        }
     }
 
     #[test]
