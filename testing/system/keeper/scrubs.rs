@@ -16,7 +16,10 @@ fn p1_h_a_disk_that_returns_after_hours_is_read_before_it_is_healthy() {
         notes.is_ok_and(|it| it.starts_with(b"KEELHAUL"))
     };
     keelhaul_lab::wait_until("each has noted the time", || nodes.iter().all(has_saved_notes));
-    nodes.iter().for_each(|node| cluster.kill(node));
+    // A start checks a segment's last records by itself.
+    cluster.fill("later", 100);
+    cluster.wait_healthy();
+    cluster.run(&["cluster", "down", &cluster.dir().to_string_lossy()]);
     damage();
     // Its repair then finds the damage on the others.
     skew_node(&cluster, "storage-0", 2 * 3_600_000);
