@@ -20,11 +20,16 @@ and a fingerprint of each layout that is to go. The load of a salvage or a backu
 The first draft named the freed *versions*. That is wrong in a bucket that keeps them: a change of tags ends a number while its
 bytes live on, and a restore would have replaced an object that it could read. A fingerprint of the first chunk is exact.
 
+An independent test of this fix found a regression: on file systems with no free block, successions used up the ballast and then
+held up all collection. They now take no ballast, and the keeper does without those that have no room. It also found two gaps. A successor that had had a `set` came back without its put's receipt, so a repeat of
+that put was applied again: a succession now has the receipts of the put and of the last 31 sets. And successions left with
+nodes that were removed in good order: a drain now waits until they are on nodes that stay.
+
 **What is left.** A lost *delete* still brings back a record with no bytes, which is listed as lost, and a name that was made after
 the old copy is still lost with it. The logs are not repaired, and go back only as far as their room allows: about one overwrite
-for each 500 KB of disk.
+for each 500 KB of disk. `testing/known-bugs/guarantees/successions-are-not-repaired.py` shows that.
 
-**Cost.** For each 128 overwritten names, a read of the shard and two or three syncs, none on a client's path. Up to a thousandth of each disk.
+**Cost.** For each 64 overwritten names, a read of the shard and two or three syncs, none on a client's path. Up to a thousandth of each disk.
 Replaced versions are not freed while fewer than two storage nodes take writes. Storage format 6. A load reads its file once more
 for each 25 million successions.
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use keelhaul_catalog::transport::recovery::{Place, Successions};
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
@@ -156,6 +157,10 @@ impl StorageAdmin {
 
     pub(crate) async fn keep_successions(&self, node: NodeId, page: &[u8]) -> Result<(), Error> {
         self.ask_with(node, Operation::KeepSuccessions(true), page, REQUEST_TIMEOUT).await
+    }
+
+    pub(crate) async fn hand_over(&self, node: NodeId, from: Place) -> Result<Successions, Error> {
+        self.ask(node, Operation::HandOver(from.encode_to_vec()), REQUEST_TIMEOUT).await
     }
 
     /// Every chunk that `layout` names. It reads the layout's manifests, if there are any.

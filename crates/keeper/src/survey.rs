@@ -35,6 +35,16 @@ pub(crate) struct GroupSurvey {
 }
 
 impl Survey {
+    /// The nodes that drain in `map`, and that have yet to hand their successions over, and can.
+    pub(crate) fn owing_successions<'a>(&self, map: &'a ClusterMap) -> Vec<&'a StorageNode> {
+        let owes = |id| {
+            self.status(id).is_some_and(|it| {
+                it.has_successions && it.health() != keelhaul_model::chunk::Health::Failing
+            })
+        };
+        map.storage_nodes.iter().filter(|node| node.draining && owes(node.id)).collect()
+    }
+
     pub(crate) async fn take(
         storage: &StorageAdmin,
         map: Arc<ClusterMap>,

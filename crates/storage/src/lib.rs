@@ -122,7 +122,12 @@ impl Storage {
         }
         let open = move || {
             let lock = FolderLock::take(&path)?.ok_or(OpenError::InUse)?;
-            Ok((lock, BallastedDisk::new(Arc::new(LocalDisk::new(&path)?), store::is_data_file)))
+            Ok((
+                lock,
+                BallastedDisk::new(Arc::new(LocalDisk::new(&path)?), |name| {
+                    store::is_data_file(name) || name.starts_with(store::successions::PREFIX)
+                }),
+            ))
         };
         let (lock, disk) = on_folder(&config, move || store::patiently(|_| open())).await?;
         let folder = Some(disk.clone());

@@ -464,3 +464,19 @@ fn what_failed_writes_leave_on_a_cut_off_node_is_not_counted_as_short() {
         lab.wait_status("no saved chunk is short", |it| is_whole(it) && it["healthy"] == false);
     });
 }
+
+#[test]
+fn replaced_versions_are_freed_though_no_disk_has_room_for_their_successions() {
+    let builder = Cluster::builder().gateways(1).catalog_shards(1).storage(3);
+    Lab::run(builder.set("keeper.grace=1s"), |lab| {
+        lab.run(&["mb", "kh://media"]);
+        fill(lab, "old");
+        lab.wait_healthy();
+        lab.names("keeper").iter().for_each(|keeper| lab.kill(keeper));
+        lab.run(&["cp", "-r", &lab.dir().join("old").to_string_lossy(), "kh://media/old/"]);
+        lab.names("storage").iter().for_each(|node| lab.disk(node).set_full(true));
+        lab.start_down_nodes();
+        lab.wait_status("one version of each is left", |status| status["bytes"] == 200 * 5000);
+        verify(lab, "old");
+    });
+}

@@ -29,7 +29,16 @@ async fn a_lost_overwrite_is_found_again_and_a_refused_one_is_not() {
     save(&farm, 0..300, 20).await;
     farm.put("a", &random_bytes(3, KIB)).await;
     wait_for_bytes(&farm, 6000 + 2 * KIB);
-    farm.put("a", &random_bytes(4, MIB)).await;
+    let last = async |farm: &Farm| {
+        farm.client.put(BUCKET, "a", random_bytes(4, MIB), keyed("last")).await.unwrap()
+    };
+    // So that the record which the keeper finds no longer holds that key's result.
+    let keepers = farm.cluster.names("keeper");
+    keepers.iter().for_each(|it| farm.cluster.pause(it));
+    let written = last(&farm).await;
+    let typed = SetOptions { content_type: Some("a/b".into()), ..Default::default() };
+    farm.client.set(BUCKET, "a", typed).await.unwrap();
+    keepers.iter().for_each(|it| farm.cluster.resume(it));
     for name in ["a", "b"] {
         let options = PutOptions { condition: Some(Condition::Absent), ..Default::default() };
         let refused = farm.client.put(BUCKET, name, random_bytes(5, KIB), options).await;
@@ -42,6 +51,7 @@ async fn a_lost_overwrite_is_found_again_and_a_refused_one_is_not() {
     farm.cluster.recover(&[]);
     farm.client = connect(&farm.cluster, |_| {}).0;
     first(&farm).await;
+    assert_eq!(last(&farm).await.version, written.version, "it was applied again");
     farm.assert_holds("a", &random_bytes(4, MIB)).await;
     farm.assert_holds("b", &random_bytes(2, KIB)).await;
     assert_eq!(count(&mut farm, 0..300, 20).await, 300);
@@ -121,4 +131,19 @@ async fn p1_a_retry_that_an_old_copy_has_confirmed_keeps_its_bytes_if_the_first_
     put(&farm).await;
     farm.assert_holds("a", &random_bytes(3, KIB)).await;
     farm.cluster.wait_healthy();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn successors_are_found_though_every_storage_node_has_been_replaced_since() {
+    let mut farm = farm(1).await;
+    save(&farm, 0..20, 10).await;
+    let backup = back_up(&farm);
+    save(&farm, 0..20, 20).await;
+    wait_for_bytes(&farm, 400);
+    farm.cluster.run(&["cluster", "add", farm.dir(), "storage", "--count=3"]);
+    for node in ["storage-0", "storage-1", "storage-2"] {
+        farm.cluster.run(&["cluster", "remove", farm.dir(), node]);
+    }
+    farm.cluster.recover(&["--backup", &backup]);
+    assert_eq!(count(&mut farm, 0..20, 20).await, 20);
 }

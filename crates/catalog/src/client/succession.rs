@@ -4,17 +4,25 @@
 //! the name's present record on storage nodes, where a recovery finds it. It does so for a dead attempt's
 //! chunks too, since other folders of the shard may have that attempt's unconfirmed commit.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use futures::future::try_join_all;
 use keelhaul_model::chunk::{ChunkId, Layout, Owner};
 use prost::Message;
 
-use super::router::Destination;
-use crate::format::keys::NamePosition;
+use super::backup::file::Row;
+use super::router::{Bounds, Destination};
+use crate::format::decode;
+use crate::format::keys::{self, NamePosition, Space};
+use crate::format::records::{Receipt, Record};
 use crate::transport::Query;
 use crate::{Collector, Error, Garbage, Result};
 
-/// So many of the largest records take about 1 MiB.
-const NAMES_PER_PAGE: usize = 128;
+/// So many of the largest take about 1 MiB.
+const NAMES_PER_PAGE: usize = 64;
+/// For each name: that of the put, and those of the latest sets.
+const MAX_RECEIPTS: usize = 32;
 
 /// What a storage node is given to keep. It does not look inside.
 #[derive(Clone, PartialEq, Message)]
@@ -34,6 +42,9 @@ pub struct Succession {
     /// The [`fingerprint`] of each chunk that was about to go. For a version, its first stands for all.
     #[prost(fixed64, repeated, tag = "3")]
     pub(super) freed: Vec<u64>,
+    /// The rows of the chosen keys that made the object what it is, unless its record holds its own.
+    #[prost(message, repeated, tag = "4")]
+    pub(super) receipts: Vec<Row>,
 }
 
 impl Succession {
@@ -80,7 +91,40 @@ impl Collector<'_> {
         let (_, _, mut answer) = self.0.read(place, retry, |_| Query::keys([key.clone()])).await?;
         let Some(value) = answer.values.pop().flatten() else { return Ok(None) };
         let freed = orphans.into_iter().filter_map(fingerprint).collect();
-        self.0.confirm(place).await.map(|()| Some(Succession { key, value, freed }))
+        let succession = self.with_receipts(key, value, freed).await?;
+        self.0.confirm(place).await.map(|()| Some(succession))
+    }
+
+    async fn with_receipts(self, key: Bytes, value: Bytes, freed: Vec<u64>) -> Result<Succession> {
+        let (Record { info, shared, .. }, mut found) = (decode(&value)?, BTreeMap::new());
+        // Only a record with a shared layout holds no receipt. That has the number of the put's version.
+        let Some(first) = shared else {
+            return Ok(Succession { key, value, freed, receipts: Vec::new() });
+        };
+        let until = keys::successor(&key[1..]);
+        for space in [Space::Receipt, Space::OldReceipt] {
+            let mut next = Some(key[1..].to_vec());
+            while let Some(from) = next {
+                let bounds = Bounds { space, from: &from, until: until.as_deref(), limit: 1024 };
+                let scan = self.0.scan(bounds, None, &mut self.0.retry()).await?;
+                for (position, value) in scan.rows {
+                    let (receipt, key) =
+                        (decode::<Receipt>(&value)?, Space::Receipt.key(&position));
+                    if receipt.key_date().is_none()
+                        && (first..=info.version).contains(&receipt.version.0)
+                    {
+                        found.insert((receipt.version, position), Row { key, value, age_ms: 0 });
+                    }
+                    if let Some(second) =
+                        found.keys().nth(1).filter(|_| found.len() > MAX_RECEIPTS).cloned()
+                    {
+                        found.remove(&second);
+                    }
+                }
+                next = scan.next;
+            }
+        }
+        Ok(Succession { key, value, freed, receipts: found.into_values().collect() })
     }
 
     /// Each of `names` has the notes of one name, and all were found in one range.
@@ -95,8 +139,9 @@ impl Collector<'_> {
         let mut successions = Vec::new();
         for ((key, value), notes) in keys.into_iter().zip(answer.values).zip(names) {
             let freed = notes.iter().filter_map(|it| fingerprints(&it.layout).next()).collect();
-            successions.extend(value.map(|value| Succession { key, value, freed }));
+            successions.extend(value.map(|value| self.with_receipts(key, value, freed)));
         }
+        let successions = try_join_all(successions).await?;
         self.0.confirm(place).await.map(|()| successions)
     }
 }

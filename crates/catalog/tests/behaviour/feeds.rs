@@ -390,5 +390,7 @@ async fn late_repeats_of_a_restores_commands_cut_no_feed_short() {
         restored = restorer.restore(backup, generation, &progress) => restored.unwrap(),
         () = repeats => {}
     }
-    assert_eq!(drain(&world.gateway(), &mut START.clone()).await.unwrap().len(), 400);
+    let fresh = world.gateway();
+    fresh.put("later", new_key(), "bytes").await.unwrap();
+    assert_eq!(drain(&fresh, &mut START.clone()).await.unwrap().len(), 401);
 }

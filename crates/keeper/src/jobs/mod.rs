@@ -7,6 +7,7 @@ mod describe;
 mod expiry;
 mod grace;
 mod group_repair;
+mod hand_over;
 mod mirrors;
 mod multipart;
 mod place;
@@ -48,6 +49,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, audit::GroupAudit::new(observations.clone())),
         run(keeper, progress::Progress::new(observations.clone())),
+        run(keeper, hand_over::HandOver(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),

@@ -125,7 +125,9 @@ impl Placement {
         let mut empty = roster::retired(&seen.survey.map);
         empty.retain(|node| seen.survey.status(*node).is_some_and(holds_nothing));
         roster::mark_drained(map, &seen.survey.map, &empty);
-        roster::remove_departed(map);
+        if seen.survey.owing_successions(map).is_empty() {
+            roster::remove_departed(map);
+        }
         let state_of = |id| states[id].unwrap_or(NodeState::Silent);
         let disks = Disks::of(&seen.survey, map, config.dead_after.0);
         placement::choose_scheme(map, config.erasure_coding, &disks, state_of);

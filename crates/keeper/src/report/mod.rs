@@ -96,6 +96,8 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let moves = moves::Outlook::of(&survey, &keeper.config);
     let mut changes = roster::changes_under_way(&map, moves.are_due);
     changes.extend(moves.drains_held_up);
+    let owing = survey.owing_successions(&map).into_iter();
+    changes.extend(owing.map(|it| format!("{} hands its successions over", it.name)));
     warnings.extend(moves.warnings);
     changes.extend(agreement::refused_move(keeper, &shards).await);
     changes.extend(standings.changes(&map));

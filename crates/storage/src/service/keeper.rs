@@ -68,6 +68,10 @@ impl StorageService {
                 let page = document::receive(stream, successions::MAX_PAGE_BYTES).await?;
                 Ok(self.store.keep_successions(page).await?)
             }
+            Operation::HandOver(from) => {
+                let from = Message::decode(&from[..]).map_err(|_| ErrorKind::Invalid)?;
+                send_result(stream, self.store.hand_over(from).await?).await
+            }
             Operation::DropGroup(order) => {
                 Ok(self.store.upkeep().drop_group(order.column, order.epoch).await?)
             }

@@ -205,6 +205,7 @@ impl Store {
             access,
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
             notes: Notes::load(&*disk, superblock.seal_of_notes()),
+            has_successions: (!successions::files(&*disk)?.is_empty()).into(),
             has_forgotten_damage: superblock.has_unlisted_damage.into(),
             scrub_place: Mutex::new(superblock.scrub_place),
             scrubbed_ms: Mutex::new(superblock.scrubbed_ms),

@@ -83,6 +83,8 @@ pub(super) struct Core {
     /// As in the superblock, which gets it a little later.
     pub(super) scrubbed_ms: Mutex<u64>,
     pub(super) successions: Mutex<SuccessionLog>,
+    /// As in its status.
+    pub(super) has_successions: AtomicBool,
     pub(super) read_backs: Mutex<BTreeMap<ColumnId, ReadBack>>,
     pub(super) relapses: Mutex<Relapses>,
     /// The cluster map says that each seek is dear.

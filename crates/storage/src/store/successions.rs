@@ -1,5 +1,5 @@
 //! The pages in which the keeper says what has replaced the versions that it collects. Only a recovery
-//! reads them.
+//! needs them.
 //!
 //! They are appended to numbered files, and the oldest file goes when there is no room for another.
 //! Each process begins a file of its own, so nothing is ever written behind a torn page.
@@ -22,7 +22,7 @@ use crate::disk::{Disk, File, Mode, Reach};
 pub(crate) const MAX_PAGE_BYTES: usize = 2 << 20;
 const FRAME_BYTES: usize = 8;
 
-const PREFIX: &str = "successions-";
+pub(crate) const PREFIX: &str = "successions-";
 
 /// The files take up to this part of the store's capacity. More lets a recovery go back further.
 const CAPACITY_PARTS: u64 = 1024;
@@ -56,7 +56,7 @@ impl SuccessionLog {
 }
 
 /// By number.
-fn files(disk: &dyn Disk) -> io::Result<BTreeMap<u64, String>> {
+pub(super) fn files(disk: &dyn Disk) -> io::Result<BTreeMap<u64, String>> {
     let numbered = |name: String| Some((name.strip_prefix(PREFIX)?.parse().ok()?, name));
     Ok(disk.names()?.into_iter().filter_map(numbered).collect())
 }

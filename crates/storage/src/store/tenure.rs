@@ -1,5 +1,7 @@
 //! The generation that the folder belongs to, and what `keelhaul recover` is told of it.
 
+use std::sync::atomic::Ordering::SeqCst;
+
 use keelhaul_catalog::transport::recovery::{Account, Place, Successions, Tenure};
 
 use super::{Error, Store, Superblock, successions};
@@ -38,6 +40,7 @@ impl Store {
         self.core.check_writable()?;
         self.blocking(move |core| {
             let _alone = core.alone()?;
+            core.has_successions.store(true, SeqCst);
             let room = successions::room_in(core.space.limit());
             Ok(core.successions.lock().append(&*core.files.disk, &page, room)?)
         })
@@ -47,6 +50,15 @@ impl Store {
     pub(crate) async fn successions(&self, from: Place) -> Result<Successions, Error> {
         self.unless_hung(self.blocking(move |core| Ok(successions::read(&*core.files.disk, from)?)))
             .await?
+    }
+
+    /// A drain waits for the end of this, but not for what the disk cannot read.
+    pub(crate) async fn hand_over(&self, from: Place) -> Result<Successions, Error> {
+        let read = self.successions(from).await;
+        if !read.as_ref().is_ok_and(|it| it.next.is_some()) {
+            self.core.has_successions.store(false, SeqCst);
+        }
+        read
     }
 
     pub(crate) fn account(&self) -> Account {

@@ -28,8 +28,8 @@ pub(super) struct Successors(BTreeMap<Bytes, Replacement>);
 struct Replacement {
     /// The latest that is known.
     record: Record,
-    /// That of the write which made the backup's object, if its record held it.
-    receipt: Option<Row>,
+    /// By key: that which the backup's record held, and those that have come with later ones.
+    receipts: BTreeMap<Bytes, Row>,
     /// The name's older versions, newest first, each with its age.
     kept: Vec<(Kept, u64)>,
 }
@@ -60,8 +60,11 @@ impl<R: Read + Seek> Backup<R> {
         while !names.is_empty()
             && let Some(page) = second_pass.try_next().await?
         {
-            for Succession { key, value, freed } in page {
-                let Some(Replacement { record, .. }) = names.get_mut(&key) else { continue };
+            for Succession { key, value, freed, receipts: later } in page {
+                let Some(Replacement { record, receipts, .. }) = names.get_mut(&key) else {
+                    continue;
+                };
+                receipts.extend(later.into_iter().map(|row| (row.key.clone(), row)));
                 let other: Record = decode(&Bytes::copy_from_slice(&value))?;
                 // Other folders of the shard may have given it any version.
                 let is_retry = (other.info.size, other.info.checksum)
@@ -93,7 +96,8 @@ impl<R: Read + Seek> Backup<R> {
                     value: encode(&record.receipt()),
                     age_ms,
                 });
-                self.successors.0.insert(key, Replacement { record, receipt, kept: Vec::new() });
+                let receipts = receipt.into_iter().map(|row| (row.key.clone(), row)).collect();
+                self.successors.0.insert(key, Replacement { record, receipts, kept: Vec::new() });
             }
         }
         Ok(())
@@ -140,9 +144,9 @@ impl Successors {
 
 impl Replacement {
     fn rows(self, at: &NamePosition) -> Vec<Row> {
-        let Self { mut record, receipt, mut kept } = self;
+        let Self { mut record, mut receipts, mut kept } = self;
         // A retry's record holds the receipt that its client was given.
-        let receipt = receipt.filter(|row| row.key != at.receipt(&record.key));
+        receipts.remove(&at.receipt(&record.key));
         // One of them is the latest again if all later ones have been removed.
         kept.retain(|(old, _)| old.record.info.id() < record.info.id());
         // An undo has the chunks of one of them, which may not have been shared yet.
@@ -153,7 +157,8 @@ impl Replacement {
         }
         // Its age is not known. As a new one, it is neither unlocked nor expired too soon.
         let latest = (Kept { record, is_marker: false, replaced: None }, 0);
-        let (mut rows, mut versions) = (Vec::from_iter(receipt), VersionRows::default());
+        let (mut rows, mut versions) =
+            (Vec::from_iter(receipts.into_values()), VersionRows::default());
         for (version, age_ms) in [latest].into_iter().chain(kept) {
             rows.extend(versions.of(at.clone(), version, Duration::from_millis(age_ms)));
         }
