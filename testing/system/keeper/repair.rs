@@ -206,7 +206,7 @@ fn is_empty(status: &Value, name: &str) -> bool {
 /// Repair asks the catalog whether a last copy is garbage. At one timeout for each 64 names, that would take minutes.
 #[test]
 fn p1_c_last_copies_are_repaired_while_a_shard_is_down() {
-    const OBJECTS: usize = 30_000;
+    const OBJECTS: usize = 70_000;
     let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(2));
     cluster.fill_with_bytes("tiny", OBJECTS);
     cluster.wait_healthy();

@@ -17,7 +17,7 @@ fn p1_h_a_disk_that_returns_after_hours_is_read_before_it_is_healthy() {
     };
     keelhaul_lab::wait_until("each has noted the time", || nodes.iter().all(has_saved_notes));
     // A start checks a segment's last records by itself.
-    cluster.fill("later", 100);
+    cluster.fill_with_bytes("later", 500);
     cluster.wait_healthy();
     cluster.run(&["cluster", "down", &cluster.dir().to_string_lossy()]);
     damage();
