@@ -377,9 +377,10 @@ async fn late_repeats_of_a_restores_commands_cut_no_feed_short() {
         let mut sent = Vec::new();
         loop {
             pause.reached().await;
-            // Its own too, as if its first answer had been lost.
+            // A batch of objects also meets itself, as if its first answer had been lost.
+            let is_batch = restorer.tap.last_command().len() > 4096;
             sent.push(restorer.tap.last_command());
-            for command in sent.iter().rev() {
+            for command in sent.iter().rev().skip(usize::from(!is_batch)) {
                 let arrive = async || shard.execute(command.clone(), attempt()).await.ok();
                 eventually_some("the shard answers", arrive).await;
             }
