@@ -671,6 +671,7 @@
 - [Deletes gave no room in a full index](bugs/deletes-give-no-room-in-a-full-index.md).
 - [A storage node's disk engine was outside its memory budget](bugs/disk-engine-outgrows-the-budget.md).
 - [A disk that was mounted in a running node's place went unnoticed](bugs/disk-mounted-in-a-running-nodes-place.md).
+- [Disks that had been full were still avoided after they were emptied](bugs/emptied-disks-are-still-avoided.md).
 - [What a failed write left on a node that was cut off held up its groups' moves](bugs/failed-write-holds-up-a-move.md).
 - [A failing disk was never replaced in a group that was already moving](bugs/failing-disk-blocks-its-own-replacement.md).
 - [Files that were replaced under a running storage node went unnoticed](bugs/files-replaced-under-running-node.md).

@@ -2,7 +2,7 @@
 
 **Found by** an independent reading of the restore.
 
-**How it showed.** In a test that delivers a restore's commands again, the next put overwrote an entry of its bucket's feed. A shared layout's
+**How it showed.** It has not been seen. By reading, a feed's end could fall, so that the next put would overwrite an entry. A shared layout's
 count of users could fall in the same way, so that its chunks would be freed too soon.
 
 **Cause.** Batches write some rows more than once, and each checked only that the load was still under way.
