@@ -131,10 +131,7 @@ pub async fn run_with(
         maps = catalog.watch_map() => maps,
         error = without_map::explain(&node, verifier.clone(), &catalog) => return Err(error.into()),
     };
-    let theirs = maps.borrow().cluster_id.clone();
-    if theirs != node.cluster_id() {
-        return Err(Error::WrongCluster { ours: node.cluster_id().to_owned(), theirs });
-    }
+    check_cluster(node.cluster_id(), &maps.borrow().cluster_id)?;
 
     catalog.write_as_gateway(node.name());
     let budget = node.budget().clone();
@@ -193,6 +190,13 @@ pub async fn run_with(
         () = access_log::keep_during(&gateway, serving) => {}
         () = deputies::run(&gateway, renewals) => {}
         () = run_chores(&gateway, config.token_keys) => {}
+    }
+    Ok(())
+}
+
+fn check_cluster(ours: &str, theirs: &str) -> Result<(), Error> {
+    if theirs != ours {
+        return Err(Error::WrongCluster { ours: ours.to_owned(), theirs: theirs.to_owned() });
     }
     Ok(())
 }

@@ -61,7 +61,7 @@ async fn o_110_a_source_that_can_confirm_no_write_is_copied() {
         east.cluster.wait_healthy();
         let leader = east.cluster.admin_status()["shards"][0]["leader"].clone();
         let nodes = east.cluster.nodes();
-        let leader = nodes.iter().filter(|it| leader == it.address.to_string());
+        let leader = nodes.iter().filter(|it| leader == it.address);
         for name in ["storage-1", "storage-2"].into_iter().chain(leader.map(|it| &*it.name)) {
             east.cluster.kill(name);
         }

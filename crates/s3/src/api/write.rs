@@ -34,14 +34,9 @@ pub(super) async fn put_object(
     let caller = &caller.writing((Verb::Write, at), condition.is_some(), Attempt::key).await?;
     let key = check_acl_unless_replayed(caller, at, &request).await?;
     let retention = retention::asked(caller, at, &request).await?;
-    // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
-    let is_untyped = ["", "application/x-www-form-urlencoded"].contains(&&*metadata.content_type);
     let by_prefix_url = request.extensions.remove::<ByPrefixUrl>();
-    if by_prefix_url.is_some() && headers::text(&request.headers, TAGGING).is_some() {
-        return Err(s3_error!(AccessDenied, "The URL does not allow tags."));
-    }
-    if is_untyped && by_prefix_url.is_some() {
-        metadata.content_type = content_type_of(&input.key).unwrap_or_default().into();
+    if by_prefix_url.is_some() {
+        apply_rules_of_prefix_urls(&request, &mut metadata.content_type)?;
     }
     let claims = Claims::new(&request, checksum_in!(request.input)?)?;
     let content = (request.input.body.take(), request.input.content_length);
@@ -102,4 +97,19 @@ pub(super) async fn put_object(
         answer.extensions.insert(posted);
     }
     Ok(answer)
+}
+
+/// Refuses tags, and gives a put that has no type the one of its name.
+fn apply_rules_of_prefix_urls(
+    request: &S3Request<PutObjectInput>,
+    content_type: &mut String,
+) -> S3Result<()> {
+    if headers::text(&request.headers, TAGGING).is_some() {
+        return Err(s3_error!(AccessDenied, "The URL does not allow tags."));
+    }
+    // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
+    if ["", "application/x-www-form-urlencoded"].contains(&content_type.as_str()) {
+        *content_type = content_type_of(&request.input.key).unwrap_or_default().into();
+    }
+    Ok(())
 }

@@ -60,7 +60,7 @@ impl<E: Engine> Run<E> {
             None => (Role::Storage.node_dns_name(&node.name), LinkHello::default().encode_to_vec()),
             Some(shard) => {
                 let hello = protocol::Hello { shard, is_client: false, brings_notes: true };
-                (Role::Catalog.dns_name().into(), hello.encode_to_vec())
+                (Role::Catalog.dns_name(), hello.encode_to_vec())
             }
         };
         let dialer = self.server.node.dialer(protocol::transport());

@@ -900,7 +900,9 @@ type IdempotencyKey struct {
 	// part of what tells one key from another.
 	Origin *uint64 `protobuf:"varint,4,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
 	// Nobody will send this undated key after the retention time, so it may then be forgotten (O-18).
-	Passing       bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
+	Passing bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
+	// A missing bucket is this key's result, for a day (O-74). Every attempt with the key must say so.
+	KeepsRefusal  bool `protobuf:"varint,6,opt,name=keeps_refusal,json=keepsRefusal,proto3" json:"keeps_refusal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +968,13 @@ func (x *IdempotencyKey) GetOrigin() uint64 {
 func (x *IdempotencyKey) GetPassing() bool {
 	if x != nil {
 		return x.Passing
+	}
+	return false
+}
+
+func (x *IdempotencyKey) GetKeepsRefusal() bool {
+	if x != nil {
+		return x.KeepsRefusal
 	}
 	return false
 }
@@ -2064,7 +2073,9 @@ type Get struct {
 	// If there is no such object, wait up to this long for one (O-100).
 	WaitMs uint32 `protobuf:"varint,6,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
 	// In place of `version`: only a version that is current or kept will do (O-132).
-	VersionId     *uint64 `protobuf:"varint,7,opt,name=version_id,json=versionId,proto3,oneof" json:"version_id,omitempty"`
+	VersionId *uint64 `protobuf:"varint,7,opt,name=version_id,json=versionId,proto3,oneof" json:"version_id,omitempty"`
+	// Read every block from the storage nodes, and none from the gateway's cache (O-110).
+	Uncached      bool `protobuf:"varint,30,opt,name=uncached,proto3" json:"uncached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2146,6 +2157,13 @@ func (x *Get) GetVersionId() uint64 {
 		return *x.VersionId
 	}
 	return 0
+}
+
+func (x *Get) GetUncached() bool {
+	if x != nil {
+		return x.Uncached
+	}
+	return false
 }
 
 // The HEAD of a Get.
@@ -4651,7 +4669,11 @@ type CreateBucket struct {
 	// A retry that finds the bucket that its own first attempt made succeeds.
 	Key *IdempotencyKey `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	// Keep a feed of its changes (O-102).
-	Feed          bool `protobuf:"varint,3,opt,name=feed,proto3" json:"feed,omitempty"`
+	Feed bool `protobuf:"varint,3,opt,name=feed,proto3" json:"feed,omitempty"`
+	// Keep its versions for ever, and let them have a retention (O-50).
+	ObjectLock bool `protobuf:"varint,4,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
+	// Its first documents (O-50).
+	Documents     map[string][]byte `protobuf:"bytes,5,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4705,6 +4727,20 @@ func (x *CreateBucket) GetFeed() bool {
 		return x.Feed
 	}
 	return false
+}
+
+func (x *CreateBucket) GetObjectLock() bool {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return false
+}
+
+func (x *CreateBucket) GetDocuments() map[string][]byte {
+	if x != nil {
+		return x.Documents
+	}
+	return nil
 }
 
 // Removes a bucket, if it is empty. The answer is empty.
@@ -5262,6 +5298,8 @@ type ConfigureBucket struct {
 	RaiseAbsences bool `protobuf:"varint,30,opt,name=raise_absences,json=raiseAbsences,proto3" json:"raise_absences,omitempty"`
 	// With no change: answer with a BucketStanding. Unless it is empty, it is an earlier one's `lineage` (O-110).
 	StandingSince []byte `protobuf:"bytes,31,opt,name=standing_since,json=standingSince,proto3,oneof" json:"standing_since,omitempty"`
+	// That answer's lineage is to cover every shard, and not only the root. Each must then be up.
+	OfEveryShard  bool `protobuf:"varint,32,opt,name=of_every_shard,json=ofEveryShard,proto3" json:"of_every_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5399,6 +5437,13 @@ func (x *ConfigureBucket) GetStandingSince() []byte {
 	return nil
 }
 
+func (x *ConfigureBucket) GetOfEveryShard() bool {
+	if x != nil {
+		return x.OfEveryShard
+	}
+	return false
+}
+
 type isConfigureBucket_Change interface {
 	isConfigureBucket_Change()
 }
@@ -5444,12 +5489,16 @@ func (*ConfigureBucket_Feed) isConfigureBucket_Change() {}
 // What a mirror must know of a bucket, and cannot tell from its names.
 type BucketStanding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Stands for all that the cluster's root shard has confirmed so far.
+	// Stands for all that the root shard, or every shard, has confirmed so far.
 	Lineage []byte `protobuf:"bytes,31,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	// The cluster has been put back to before `standing_since`.
 	WentBack bool `protobuf:"varint,32,opt,name=went_back,json=wentBack,proto3" json:"went_back,omitempty"`
 	// Up to so many of the bucket's objects are known to have lost bytes.
-	LostObjects   uint64 `protobuf:"varint,33,opt,name=lost_objects,json=lostObjects,proto3" json:"lost_objects,omitempty"`
+	LostObjects uint64 `protobuf:"varint,33,opt,name=lost_objects,json=lostObjects,proto3" json:"lost_objects,omitempty"`
+	// It cannot be shown that the cluster still has all that `standing_since` stands for.
+	Unproven bool `protobuf:"varint,34,opt,name=unproven,proto3" json:"unproven,omitempty"`
+	// The CRC-32C of the name of each lost object that the status lists.
+	LostNames     []uint32 `protobuf:"fixed32,35,rep,packed,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5503,6 +5552,20 @@ func (x *BucketStanding) GetLostObjects() uint64 {
 		return x.LostObjects
 	}
 	return 0
+}
+
+func (x *BucketStanding) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
+	}
+	return false
+}
+
+func (x *BucketStanding) GetLostNames() []uint32 {
+	if x != nil {
+		return x.LostNames
+	}
+	return nil
 }
 
 // What a bucket has besides its objects.
@@ -6488,7 +6551,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[79]
+	mi := &file_object_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6500,7 +6563,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[79]
+	mi := &file_object_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6547,7 +6610,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[80]
+	mi := &file_object_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6559,7 +6622,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[80]
+	mi := &file_object_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6656,7 +6719,7 @@ const file_object_proto_rawDesc = "" +
 	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucket\x12G\n" +
 	"\x0ereport_refusal\x18[ \x01(\v2\x1e.keelhaul.object.ReportRefusalH\x00R\rreportRefusal\x12.\n" +
 	"\x05probe\x18P \x01(\v2\x16.keelhaul.object.ProbeH\x00R\x05probeB\v\n" +
-	"\toperation\"\xb3\x01\n" +
+	"\toperation\"\xd8\x01\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tissued_ms\x18\x02 \x01(\x04R\bissuedMs\x12#\n" +
@@ -6664,7 +6727,8 @@ const file_object_proto_rawDesc = "" +
 	"generation\x18\x03 \x01(\x04H\x00R\n" +
 	"generation\x88\x01\x01\x12\x1b\n" +
 	"\x06origin\x18\x04 \x01(\x04H\x01R\x06origin\x88\x01\x01\x12\x18\n" +
-	"\apassing\x18\x05 \x01(\bR\apassingB\r\n" +
+	"\apassing\x18\x05 \x01(\bR\apassing\x12#\n" +
+	"\rkeeps_refusal\x18\x06 \x01(\bR\fkeepsRefusalB\r\n" +
 	"\v_generationB\t\n" +
 	"\a_origin\"\xc3\x01\n" +
 	"\tCondition\x12\x18\n" +
@@ -6764,7 +6828,7 @@ const file_object_proto_rawDesc = "" +
 	"\aBounded\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03endB\x06\n" +
-	"\x04kind\"\x90\x02\n" +
+	"\x04kind\"\xac\x02\n" +
 	"\x03Get\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12,\n" +
@@ -6773,7 +6837,8 @@ const file_object_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04H\x00R\aversion\x88\x01\x01\x12\x17\n" +
 	"\await_ms\x18\x06 \x01(\rR\x06waitMs\x12\"\n" +
 	"\n" +
-	"version_id\x18\a \x01(\x04H\x01R\tversionId\x88\x01\x01B\n" +
+	"version_id\x18\a \x01(\x04H\x01R\tversionId\x88\x01\x01\x12\x1a\n" +
+	"\buncached\x18\x1e \x01(\bR\buncachedB\n" +
 	"\n" +
 	"\b_versionB\r\n" +
 	"\v_version_id\"\xa9\x01\n" +
@@ -6997,11 +7062,17 @@ const file_object_proto_rawDesc = "" +
 	"\bafter_id\x18\x04 \x01(\fR\aafterId\"}\n" +
 	"\rMultipartPage\x128\n" +
 	"\auploads\x18\x01 \x03(\v2\x1e.keelhaul.object.MultipartInfoR\auploads\x122\n" +
-	"\x04next\x18\x02 \x01(\v2\x1e.keelhaul.object.MultipartInfoR\x04next\"m\n" +
+	"\x04next\x18\x02 \x01(\v2\x1e.keelhaul.object.MultipartInfoR\x04next\"\x98\x02\n" +
 	"\fCreateBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x121\n" +
 	"\x03key\x18\x02 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\x12\x12\n" +
-	"\x04feed\x18\x03 \x01(\bR\x04feed\"Y\n" +
+	"\x04feed\x18\x03 \x01(\bR\x04feed\x12\x1f\n" +
+	"\vobject_lock\x18\x04 \x01(\bR\n" +
+	"objectLock\x12J\n" +
+	"\tdocuments\x18\x05 \x03(\v2,.keelhaul.object.CreateBucket.DocumentsEntryR\tdocuments\x1a<\n" +
+	"\x0eDocumentsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"Y\n" +
 	"\fDeleteBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x121\n" +
 	"\x03key\x18\x02 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\".\n" +
@@ -7043,7 +7114,7 @@ const file_object_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
 	"\f_space_bytesB\n" +
 	"\n" +
-	"\b_objects\"\xab\x06\n" +
+	"\b_objects\"\xd1\x06\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
@@ -7059,7 +7130,8 @@ const file_object_proto_rawDesc = "" +
 	"\btogether\x18\b \x03(\v2 .keelhaul.object.ConfigureBucketR\btogether\x12\x17\n" +
 	"\x04call\x18\t \x01(\x06H\x02R\x04call\x88\x01\x01\x12%\n" +
 	"\x0eraise_absences\x18\x1e \x01(\bR\rraiseAbsences\x12*\n" +
-	"\x0estanding_since\x18\x1f \x01(\fH\x03R\rstandingSince\x88\x01\x01\x1af\n" +
+	"\x0estanding_since\x18\x1f \x01(\fH\x03R\rstandingSince\x88\x01\x01\x12$\n" +
+	"\x0eof_every_shard\x18  \x01(\bR\fofEveryShard\x1af\n" +
 	"\bDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1f\n" +
@@ -7070,11 +7142,14 @@ const file_object_proto_rawDesc = "" +
 	"\x06changeB\v\n" +
 	"\t_revisionB\a\n" +
 	"\x05_callB\x11\n" +
-	"\x0f_standing_since\"j\n" +
+	"\x0f_standing_since\"\xa5\x01\n" +
 	"\x0eBucketStanding\x12\x18\n" +
 	"\alineage\x18\x1f \x01(\fR\alineage\x12\x1b\n" +
 	"\twent_back\x18  \x01(\bR\bwentBack\x12!\n" +
-	"\flost_objects\x18! \x01(\x04R\vlostObjects\"\xbf\x05\n" +
+	"\flost_objects\x18! \x01(\x04R\vlostObjects\x12\x1a\n" +
+	"\bunproven\x18\" \x01(\bR\bunproven\x12\x1d\n" +
+	"\n" +
+	"lost_names\x18# \x03(\aR\tlostNames\"\xbf\x05\n" +
 	"\x0eBucketSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
 	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
@@ -7159,7 +7234,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 82)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -7241,9 +7316,10 @@ var file_object_proto_goTypes = []any{
 	(*Past_Absence)(nil),              // 77: keelhaul.object.Past.Absence
 	(*Range_Bounded)(nil),             // 78: keelhaul.object.Range.Bounded
 	(*ListPage_Entry)(nil),            // 79: keelhaul.object.ListPage.Entry
-	(*ConfigureBucket_Document)(nil),  // 80: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 81: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 82: keelhaul.object.BucketSettings.DocumentsEntry
+	nil,                               // 80: keelhaul.object.CreateBucket.DocumentsEntry
+	(*ConfigureBucket_Document)(nil),  // 81: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 82: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 83: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
 	67,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
@@ -7339,32 +7415,33 @@ var file_object_proto_depIdxs = []int32{
 	49,  // 90: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
 	49,  // 91: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
 	5,   // 92: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	5,   // 93: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	55,  // 94: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	59,  // 95: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	61,  // 96: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	60,  // 97: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	61,  // 98: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	80,  // 99: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	69,  // 100: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	81,  // 101: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	65,  // 102: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	66,  // 103: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
-	62,  // 104: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
-	82,  // 105: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	69,  // 106: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	70,  // 107: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	65,  // 108: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	65,  // 109: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	66,  // 110: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
-	66,  // 111: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
-	9,   // 112: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	70,  // 113: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	80,  // 93: keelhaul.object.CreateBucket.documents:type_name -> keelhaul.object.CreateBucket.DocumentsEntry
+	5,   // 94: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	55,  // 95: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	59,  // 96: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	61,  // 97: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	60,  // 98: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	61,  // 99: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	81,  // 100: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	69,  // 101: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	82,  // 102: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	65,  // 103: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	66,  // 104: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
+	62,  // 105: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
+	83,  // 106: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	69,  // 107: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	70,  // 108: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	65,  // 109: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	65,  // 110: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	66,  // 111: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
+	66,  // 112: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
+	9,   // 113: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	70,  // 114: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	115, // [115:115] is the sub-list for method output_type
+	115, // [115:115] is the sub-list for method input_type
+	115, // [115:115] is the sub-list for extension type_name
+	115, // [115:115] is the sub-list for extension extendee
+	0,   // [0:115] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -7445,14 +7522,14 @@ func file_object_proto_init() {
 	file_object_proto_msgTypes[64].OneofWrappers = []any{}
 	file_object_proto_msgTypes[66].OneofWrappers = []any{}
 	file_object_proto_msgTypes[73].OneofWrappers = []any{}
-	file_object_proto_msgTypes[79].OneofWrappers = []any{}
+	file_object_proto_msgTypes[80].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   82,
+			NumMessages:   83,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
