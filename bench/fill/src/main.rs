@@ -13,12 +13,15 @@ use std::time::Instant;
 
 use anyhow::Context;
 use clap::Parser;
-use keelhaul_catalog::{BucketName, Sample};
+use keelhaul_catalog::{BucketName, Sample, witnesses_of};
 use keelhaul_keeper::Roster;
+use keelhaul_model::ShardId;
 use keelhaul_model::cluster::ExpiryRule;
+use keelhaul_model::note::{HISTORY_KEY, History};
 use keelhaul_model::object::Metadata;
 use keelhaul_node::{config, files, machine, process};
 use keelhaul_shard::RocksStore;
+use prost::Message;
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
@@ -67,11 +70,17 @@ fn main() -> anyhow::Result<()> {
             (bucket.tenant.into(), bucket.name.into(), 30 * 86_400_000);
         map.policy.expiry_rules.push(ExpiryRule { tenant, bucket, after_ms, ..Default::default() });
     }
+    // No keeper gives witnesses to a root that has a map already.
+    let witnesses = Some(witnesses_of(&map, member.shard, |_| false));
+    let history = (member.shard == ShardId(0)).then(|| History { witnesses, ..History::default() });
     let sample = Sample::new(map, bucket).for_shard(member.shard);
     let sample = if args.uncounted { sample } else { sample.counted(args.objects) };
     let store = keelhaul_shard::create(&member)?;
     // In one file they would span all the others, which the member would then have to compact.
     sample.base_rows().into_iter().try_for_each(|row| store.load([row]))?;
+    if let Some(history) = history {
+        store.load([(HISTORY_KEY.into(), history.encode_to_vec().into())])?;
+    }
 
     let (step, next) = (ROWS_AT_ONCE * roster.shards.len() as u64, AtomicU64::new(0));
     let work = || -> anyhow::Result<usize> {
