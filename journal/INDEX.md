@@ -283,6 +283,7 @@
 - [A follow was told that its upload was not saved, and it was](bugs/follow-is-aborted-though-its-upload-is-saved.md).
 - [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
+- [Forked pyarrow jobs get 500 with no fault (open)](bugs/forked-jobs-of-the-sdk-for-cpp-get-500.md).
 - [A forked worker's S3 write was answered from another's receipt](bugs/forked-workers-share-invocation-ids.md).
 - [The front asked for memory after a write, and one key could hold every connection](bugs/front-asks-for-more-after-admission.md).
 - [A front's gauge showed more connections than its limit](bugs/front-counts-a-connection-too-many.md).
@@ -768,6 +769,7 @@
 - [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
+- [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
 
 ## Replaced
 
