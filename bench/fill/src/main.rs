@@ -13,7 +13,7 @@ use std::time::Instant;
 
 use anyhow::Context;
 use clap::Parser;
-use keelhaul_catalog::{BucketName, Sample, witnesses_of};
+use keelhaul_catalog::{BucketName, Sample};
 use keelhaul_keeper::Roster;
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::ExpiryRule;
@@ -70,15 +70,16 @@ fn main() -> anyhow::Result<()> {
             (bucket.tenant.into(), bucket.name.into(), 30 * 86_400_000);
         map.policy.expiry_rules.push(ExpiryRule { tenant, bucket, after_ms, ..Default::default() });
     }
-    // No keeper gives witnesses to a root that has a map already.
-    let witnesses = Some(witnesses_of(&map, member.shard, |_| false));
-    let history = (member.shard == ShardId(0)).then(|| History { witnesses, ..History::default() });
     let sample = Sample::new(map, bucket).for_shard(member.shard);
     let sample = if args.uncounted { sample } else { sample.counted(args.objects) };
     let store = keelhaul_shard::create(&member)?;
     // In one file they would span all the others, which the member would then have to compact.
     sample.base_rows().into_iter().try_for_each(|row| store.load([row]))?;
-    if let Some(history) = history {
+    if member.shard == ShardId(0) {
+        // A root that has a map gets witnesses only if its rows are from a program that kept no notes.
+        let mut history = History::default();
+        history.begin_reign(1, 0, true);
+        history.inherited_write = 1;
         store.load([(HISTORY_KEY.into(), history.encode_to_vec().into())])?;
     }
 
