@@ -2,6 +2,18 @@
 
 ## Cost
 
+The method is that of [the first fixes](first-fixes-of-195dfb0a.md). Real disks and S3 were not timed.
+
+| | `195dfb0a` | `629b3376` |
+|---|---|---|
+| `farm-mix`, get p99, ms | 4.22; 3.82; 4.16 | 3.68; 3.76; 3.49 |
+| `farm-mix`, put p99, ms | 6.50; 6.11; 6.27 | 5.57; 5.70; 5.50 |
+| A lone put's p99, ms | 3.09; 2.75; 3.10 | 3.02; 3.29; 3.13 |
+| `small-get`, a second | 58,919; 80,404; 74,655 | 83,345; 83,646; 77,338 |
+| `small-put`, a second | 23,014; 27,094; 26,926 | 25,154; 26,705; 25,878 |
+| `bulk-get`, MB/s | 3,488; 3,599; 3,746 | 3,558; 3,628; 3,805 |
+| `bulk-put`, MB/s | 1,558; 2,139; 2,420 | 1,863; 2,296; 2,482 |
+
 The formats become catalog 4, shard 4 and storage 6, and the nodes' protocol 5. Backups stay at 3.
 
 - Reads stop after 90 s without half of the storage nodes or of their domains, though a read needs only one copy.
@@ -18,7 +30,7 @@ Five showed their bugs: a recovery that leaves neither version, an inherited mai
 gateway's memory. Each has had a fix since.
 
 Of the 137 older ones, none showed its bug, and 126 were right. Six [have been replaced](../replaced-reproductions.md). One types `6m`, which
-is now refused. Two lacked a program, one ran out of time, and one more had no verdict.
+is now refused, and one uses a token that a restore has withdrawn. Two lacked a program, and one ran out of time.
 
 ## Mutants, on `3cb3b402`
 
@@ -33,5 +45,7 @@ unnoticed after about 300. Neither has been traced.
 - The tests of late batches of a restore, of members on one machine, and several of the libraries' were not seen to fail.
 - After storage nodes were drained and the catalog restored, an independent script that waits 15 s still finds neither version.
   The ordinary test waits for health, and passes.
+- `keelhaul-fill` made a root that keepers took for one created twice. A list of witnesses in its history did not make it serve, for a reason
+  that was not traced. It now marks its rows as inherited.
 
 **Topic:** Testing and measuring.
