@@ -76,4 +76,11 @@ Its judge had passed six follows that were told of an abort, though their upload
 Three of its checks were wrong about today's product. A live put whose checkpoint has expired is settled by `UploadNotFound`, and must then never
 take effect. A front may refuse an overtaken PUT with 409. At a quota, a `set` that would add a version is refused, while tags and undos go on.
 
+An independent test of the core corrected the rig at `fff2ca70`, and a model that had not written the corrections read them:
+
+- Its gateways get 48 MiB more, so that their budgets are as before.
+- A version goes to an unsettled copy, and not to a put of the same size, if that put began after a later version was confirmed. It needs such a copy, as before.
+- A repeated change of settings may get `ConditionFailed` only if the revision has really risen.
+- A restore must now give the successor of a collected version, and a key that does not fit must make the status unhealthy. Both are stricter.
+
 **Topic:** Testing and measuring.

@@ -31,7 +31,8 @@ LAYOUTS = {  # machines, shards, members in each shard
 GRACE_S, DEAD_AFTER_S = 10, 6
 CLIENT_TIMEOUT = "10s"  # Of the project's own clients. Some faults last longer, so that they cannot be waited out.
 SETTINGS = {
-    "gateway": {"node": {"memory": "64MiB", "threads": 2}, "drain_timeout": "3s"},
+    # The program takes 48 MiB, which leaves a budget of 64.
+    "gateway": {"node": {"memory": "112MiB", "threads": 2}, "drain_timeout": "3s"},
     "storage": {"node": {"threads": 2}, "scrub_pause": "5s", "scrub_rate": "40MB/s"},
     "catalog": {"node": {"threads": 2}, "cache": "32MiB"},
     "keeper": {
@@ -44,7 +45,7 @@ SETTINGS = {
 }
 # A gateway that serves S3 too is left with as much memory as the others.
 HOSTED_BYTES = 128 << 20
-HOST_SETTINGS = {"node": {"memory": "192MiB"}, "s3": {"memory": f"{HOSTED_BYTES}B"}}
+HOST_SETTINGS = {"node": {"memory": "240MiB"}, "s3": {"memory": f"{HOSTED_BYTES}B"}}
 RULES = (
     "table ip rig { set cut { type ipv4_addr . ipv4_addr; }\n"
     + "chain lossy { type filter hook prerouting priority 0; }\n"

@@ -18,9 +18,10 @@ def conditions_at_the_fronts(nemesis: Any) -> None:
         headers = {key.replace("_", "-"): it for key, it in headers.items()}
         return client.exchange({"limit": 45, "bucket": bucket}, method, name, query, data, headers)
 
-    send("PUT", "")
-    send("PUT", "source", b"source")
-    tag, other = send("PUT", "a", b"old").getheader("etag"), f'"{"0" * 32}"'
+    made = [send("PUT", *it) for it in [("", b""), ("source", b"source"), ("a", b"old")]]
+    if any(it.status != 200 for it in made):
+        raise RuntimeError(f"the objects cannot be made: {[it.status for it in made]}")
+    tag, other = made[-1].getheader("etag"), f'"{"0" * 32}"'
     later = time.time() + 3600
     dates = [email.utils.formatdate(later, usegmt=True), time.asctime(time.gmtime(later))]
     reads = [

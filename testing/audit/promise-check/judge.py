@@ -402,6 +402,10 @@ class Judge:
                     or write.is_dead
                     or write.code == "ConditionFailed"
                     or write.start > line["end"]
+                    or any(
+                        it.version > number and it.writer and it.writer.end < write.start
+                        for it in versions.values()
+                    )
                 ):
                     state.writer, state.size = (
                         SimpleNamespace(**vars(blind[0]) | {"cond": None, "start": 0}),

@@ -16,7 +16,7 @@ from clients import CONDITIONS
 from content import body
 from errands import Dropped
 from versions import RESULTS, described, list_versions, read, settle
-from wire import decode, fields, new_key
+from wire import Error, decode, fields, new_key
 
 Line = dict[str, Any]
 Work = Callable[[Any], Awaitable[Any]]
@@ -175,9 +175,19 @@ class Owner:
         how = random.choice(["kept", "kept", "suspended"] + ["locked"] * self.may_lock)
         setting = {1: DAY_MS, 2: how == "locked", 3: how == "suspended"}
 
+        sent: list[int] = []
+
         async def work(link: Any) -> None:
-            revision = decode(await link.page("configure", {1: self.bucket})).get(1, 0)
-            await link.page("configure", {1: self.bucket, 2: revision, 6: setting})
+            sent.append(decode(await link.page("configure", {1: self.bucket})).get(1, 0))
+            try:
+                await link.page("configure", {1: self.bucket, 2: sent[-1], 6: setting})
+            except Error as error:
+                if error.code == "ConditionFailed" and len(sent) > 1:
+                    # An earlier attempt, or the end of its change, may have raised the revision.
+                    now = decode(await link.page("configure", {1: self.bucket})).get(1, 0)
+                    if now > sent[-1]:
+                        raise Error("Overtaken") from error
+                raise
 
         await self.ask("configure", work, how=how)
 

@@ -60,12 +60,16 @@ def revoke_beside_a_former_gateway(it: Teller, nemesis: Any) -> None:
 def install_a_key_that_does_not_fit(it: Teller, nemesis: Any) -> None:
     farm = nemesis.farm
     it.make().put("a", b"bytes")
-    shutil.copy(farm.nodes["gateway-2"].home / "node.key", farm.nodes["gateway-0"].home)
+    key = farm.nodes["gateway-0"].home / "node.key"
+    own = key.read_bytes()
+    shutil.copy(farm.nodes["gateway-2"].home / "node.key", key)
     time.sleep(4)
     lines = (farm.logs / "gateway-0.log").read_text().splitlines()
     it.expect([447], "it warns", any("WARN" in line and "certificate" in line for line in lines))
     found = it.send("get", {1: it.bucket, 2: "a"}, via="gateway-0")
     it.expect([447], "a get on a new connection", found, b"bytes")
+    it.soon([95], "whether it is healthy meanwhile", lambda: farm.report()["healthy"], False)
+    key.write_bytes(own)
 
 
 @story_apart(340)

@@ -62,9 +62,11 @@ def restore_and_undo_that(it: Teller, nemesis: Any) -> None:
     farm, backup, spoilt = nemesis.farm, it.folder / "backup", it.folder / "spoilt"
     it.make().put("early", b"early")
     it.put("lost", b"gone" * 100_000)
+    it.put("replaced", b"gone" * 100_000)
     it.expect([333], "a backup is taken", succeeds(farm, "catalog", "backup", backup))
     it.put("late", late := b"late" * 100_000)
-    it.put("lost", b"newer")
+    it.put("replaced", b"newer")
+    it.must("delete", "lost", {})
     replaced, before, data = time.monotonic(), it.versions(), backup.read_bytes()
     half = len(data) // 2
     for bad in (data[:-1], data[:half], data[:half] + bytes([data[half] ^ 1]) + data[half + 1 :]):
@@ -75,7 +77,8 @@ def restore_and_undo_that(it: Teller, nemesis: Any) -> None:
     it.expect([337], "a restore into shards that are in use", found, (False, before))
     time.sleep(max(0, replaced + 2 * GRACE_S + 5 - time.monotonic()))
     recover(nemesis, "--backup", backup)
-    it.soon([333, 336], "the names after a restore", it.names, ["early", "lost"])
+    it.soon([333, 336], "the names after a restore", it.names, ["early", "lost", "replaced"])
+    it.expect([1, 135], "the successor of a collected version", it.get("replaced"), b"newer")
 
     def lost() -> list[str]:
         return [entry["name"] for entry in farm.report().get("lost_objects", [])]
@@ -90,8 +93,9 @@ def restore_and_undo_that(it: Teller, nemesis: Any) -> None:
     recover(nemesis, "--backup", salvage)
     nemesis.heal()
     resume_collection(nemesis)
-    objects = it.get("early"), it.get("lost"), it.get("late") == late
+    objects = it.get("early"), it.get("replaced"), it.get("late") == late
     it.expect([336, 343], "after the restore is undone", objects, (b"early", b"newer", True))
+    it.expect([336], "the names after that", it.names(), ["early", "late", "replaced"])
 
 
 @story_apart(335)
