@@ -34,6 +34,14 @@ func (c *Client) SeemPausedFor(gap time.Duration) {
 	time.Sleep(gap)
 }
 
+// ShedAsIfStalled does to a follower that has rested what a shortage of memory does.
+func (f *Follower) ShedAsIfStalled() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.drop()
+	f.rest()
+}
+
 // KnownGateways is how many the client could dial.
 func (c *Client) KnownGateways() int {
 	c.pool.mu.Lock()

@@ -99,6 +99,11 @@ func (f *Follower) Read(p []byte) (n int, err error) {
 
 func (f *Follower) receive() error {
 	if f.op.stream == nil {
+		// With no bytes left to send, no stand-in could have kept its version.
+		if info, saved := f.Info(); saved && f.request.Offset == uint64(info.Size) {
+			f.endAt(uint64(info.Size), info.Checksum)
+			return nil
+		}
 		if err := f.open(); err != nil {
 			return err
 		}
@@ -149,13 +154,17 @@ func (f *Follower) conclude() error {
 		return err
 	case f.request.Offset < answer.Size:
 		return fmt.Errorf("%w: the body ends early", ErrCorrupt)
-	case f.request.Offset > answer.Size || (f.prefix != nil && f.prefix.Sum != answer.Checksum):
-		f.finish(f.op.fail(fmt.Errorf("%w: the bytes that were followed are not those that were saved", ErrCorrupt)))
-	default:
+	case f.endAt(answer.Size, answer.Checksum) == io.EOF:
 		f.noteSaved(&answer)
-		f.finish(io.EOF)
 	}
 	return nil
+}
+
+func (f *Follower) endAt(size, sum uint64) error {
+	if f.request.Offset > size || (f.prefix != nil && f.prefix.Sum != sum) {
+		return f.finish(f.op.fail(fmt.Errorf("%w: the bytes that were followed are not those that were saved", ErrCorrupt)))
+	}
+	return f.finish(io.EOF)
 }
 
 func (f *Follower) noteSaved(object *pb.ObjectInfo) {

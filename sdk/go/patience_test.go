@@ -113,6 +113,22 @@ func TestP4dAPausedFollowThatHasLostItsStreamOpensOneForItsVersion(t *testing.T)
 	}
 }
 
+func TestP4dAPausedFollowThatHasHadAllOfItsObjectAsksForNothingMore(t *testing.T) {
+	s := newStore(t)
+	for _, size := range []int{0, 5} {
+		version, own := s.put("a", random(size)).Version, s.with()
+		f := must(own.Follow(t.Context(), s.bucket, "a", nil))
+		must(io.ReadFull(f, make([]byte, size)))
+		f.ShedAsIfStalled()
+		// Any request would now fail, as one for a version that has gone does.
+		own.Close()
+		_, err := f.Read(make([]byte, 1))
+		if info, _ := f.Info(); err != io.EOF || info.Version != version {
+			t.Errorf("a follow of %d bytes ended with %v", size, err)
+		}
+	}
+}
+
 func TestP4dAPausedDownloadWhoseBytesHaveAllComeKeepsItsVersion(t *testing.T) {
 	standIns := make(chan uint64, 100)
 	s := newStore(t, through(t, func(_ bool, f *frame.Frame) bool {
