@@ -435,3 +435,44 @@ def test_a_disk_that_fills_spoils_no_transaction_whose_files_are_closed(fs, buck
     """
     run(sys.executable, "-B", "-c", script)
     assert list(fs.cat(fs.find(bucket)).values()) == [bytes(70_000) + b"tail"] * 70
+
+
+@pytest.mark.parametrize("layer", LAYERS)
+def test_arguments_are_taken_in_the_order_that_fsspec_documents(fs, bucket, tmp_path, layer):
+    (tmp_path / "deep").mkdir()
+    for name in ["a", "b", "deep/c"]:
+        (tmp_path / name).write_text("new")
+        fs.pipe(f"{bucket}/tree/{name}", b"old")
+    above, callback = fsspec.url_to_fs(f"{layer}kh://{bucket}")[0], fsspec.callbacks.Callback()
+
+    above.copy(f"{bucket}/tree/", f"{bucket}/copy/", True, 1, "raise")
+    above.put(f"{tmp_path}/", f"{bucket}/put/", True, callback, 1)
+    above.rm(f"{bucket}/tree", True, 1)
+    above.put_file(f"{tmp_path}/a", f"{bucket}/file", callback)
+    left = ["copy/a", "copy/b", "file", "put/a", "put/b", "tree/deep/c"]
+    assert fs.find(bucket) == [f"{bucket}/{it}" for it in left]
+
+    # The order of its coroutines.
+    with pytest.raises(TypeError):
+        above.copy(f"{bucket}/put/", f"{bucket}/copy/", True, "raise")
+    with pytest.raises((TypeError, AttributeError)):
+        above.put_file(f"{tmp_path}/a", f"{bucket}/copy/a", "create")
+    assert fs.cat(f"{bucket}/copy/a") == b"old"
+
+
+@pytest.mark.parametrize("names", [["a"], ["deep/a", "deep/b"]])
+def test_a_depth_puts_no_file_in_its_folders_place(fs, bucket, tmp_path, names):
+    (tmp_path / "tree/deep").mkdir(parents=True)
+    for name in names:
+        (tmp_path / "tree" / name).write_text("new")
+        fs.pipe(f"{bucket}/tree/{name}", b"new")
+    before = fs.find(bucket)
+    for transfer, source, dest in [
+        (fs.copy, bucket, bucket),
+        (fs.mv, bucket, bucket),
+        (fs.put, tmp_path, bucket),
+        (fs.get, bucket, tmp_path),
+    ]:
+        with pytest.raises(ValueError, match="its folder's place"):
+            transfer(f"{source}/tree/", f"{dest}/out/", recursive=True, maxdepth=2)
+    assert fs.find(bucket) == before and os.listdir(tmp_path) == ["tree"]

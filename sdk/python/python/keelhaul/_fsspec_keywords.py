@@ -15,6 +15,22 @@ _TUNING = {"block_size", "blocksize", "chunksize", "batch_size", "max_concurrenc
 _TUNING |= {"cache_type", "cache_options", "size", "callback", "refresh", "auto_mkdir"}
 """These change no result, or ask for what is always so."""
 
+_REORDERED = {
+    "rm": (2, ["maxdepth"]),
+    "copy": (3, ["maxdepth", "on_error"]),
+    "put": (4, ["maxdepth"]),
+    "put_file": (2, ["callback", "mode"]),
+}
+"""How many parameters a blocking method has in its coroutine's order, and which come after those."""
+
+
+def as_documented(method: str, given: tuple[Any, ...]) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    """Names the arguments of a blocking call that its coroutine would take for others."""
+    shared, names = _REORDERED.get(method, (len(given), []))
+    if len(given) > shared + len(names):
+        raise TypeError(f"{method}() takes at most {shared + len(names)} positional arguments")
+    return given[:shared], dict(zip(names, given[shared:], strict=False))
+
 
 def heed(options: Mapping[str, Any], *heeded: str) -> dict[str, Any]:
     """Those of `heeded` that are given. Fails if any other keyword would be ignored."""

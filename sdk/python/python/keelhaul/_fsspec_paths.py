@@ -7,12 +7,12 @@ from collections.abc import Awaitable, Callable, Iterable
 from collections.abc import Set as AbstractSet
 from contextlib import suppress
 from fnmatch import fnmatchcase
-from glob import escape
+from glob import escape, has_magic
 from itertools import takewhile
 from typing import Any
 
 from fsspec.implementations.local import LocalFileSystem
-from fsspec.utils import stringify_path
+from fsspec.utils import common_prefix, stringify_path
 
 
 class _FolderPath(str):
@@ -56,9 +56,14 @@ async def expect_own_places(
     dest: Any,
     expand: Callable[[str], Awaitable[list[str]]],
     is_file: Callable[[str], Awaitable[bool]],
+    maxdepth: int | None,
 ) -> None:
-    """Fails if the base class would drop one of a list of `sources`, or write over its copy."""
+    """Fails if the base class would drop one of a list of `sources`, or write over its copy, or if it
+    would misplace the files of one folder."""
     if is_one(sources):
+        if maxdepth is not None and not has_magic(source := stringify_path(sources)):
+            found = await expand(source)
+            _expect_same_root(found, [it for it in found if await is_file(it)])
         return
     if isinstance(dest, list):
         pairs = list(zip(sources, dest, strict=True))
@@ -68,6 +73,12 @@ async def expect_own_places(
         pairs = [(it, it.rstrip("/").rpartition("/")[2]) for it in found]
     counts = Counter(place for _, place in pairs)
     expect_apart([it for it in pairs if counts[it[1]] > 1 and await is_file(it[0])])
+
+
+def _expect_same_root(tree: list[str], files: list[str]) -> None:
+    """With a depth, fsspec takes what the files have in common for the folder, even a lone file."""
+    if files and (root := common_prefix(files)) != common_prefix(tree):
+        raise ValueError(f"with maxdepth, {root} would take its folder's place: name it instead")
 
 
 def expect_apart(pairs: Iterable[tuple[str, str]]) -> None:

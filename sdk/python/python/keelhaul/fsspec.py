@@ -27,7 +27,14 @@ from . import _fsspec_transactions as transactions
 from ._core import BegunKey, Options, create_folder
 from ._fsspec_calls import step, wait, with_its_steps
 from ._fsspec_files import Codec, DeferredBytes, DeferredFile, File
-from ._fsspec_keywords import WRITING, expect_storage_options, heed, refuse_ours, writing
+from ._fsspec_keywords import (
+    WRITING,
+    as_documented,
+    expect_storage_options,
+    heed,
+    refuse_ours,
+    writing,
+)
 from ._fsspec_paths import (
     LocalSearch,
     as_lists,
@@ -114,7 +121,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
 
     def _wait(self, name: str, /, *arguments: object, **options: Any) -> Any:
         timeout = options.pop("timeout", None)
-        start = partial(getattr(self, f"_{name}"), *arguments, **options)
+        arguments, named = as_documented(name, arguments)
+        start = partial(getattr(self, f"_{name}"), *arguments, **named, **options)
         return wait(self.loop, start, timeout, is_write=name in _WRITES)
 
     @property
@@ -366,7 +374,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
             if has_magic(source) and os.path.exists(source):
                 raise taken_for_a_pattern(source)
         await self._expect_no_object_for_dest(rpath)
-        await expect_own_places(lpath, rpath, expand, is_file)
+        await expect_own_places(lpath, rpath, expand, is_file, maxdepth)
         for source in sources if recursive or is_one(rpath) else []:
             LocalSearch(source).expect_all_listed(recursive, maxdepth)
         return await super()._put(
@@ -379,7 +387,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     ):
         rpath, lpath = as_lists(rpath, lpath)
         expand = partial(self._expand_path, recursive=recursive, maxdepth=maxdepth)
-        await expect_own_places(rpath, lpath, expand, self._isfile)
+        await expect_own_places(rpath, lpath, expand, self._isfile, maxdepth)
         return await super()._get(rpath, lpath, recursive, callback, maxdepth, taken={}, **options)
 
     @with_its_steps
@@ -410,7 +418,7 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
         """Where the base class would copy each object and folder. No copy may replace a source."""
         expand = partial(self._expand_path, recursive=recursive, maxdepth=maxdepth)
         await self._expect_no_object_for_dest(path2)
-        await expect_own_places(path1, path2, expand, self._isfile)
+        await expect_own_places(path1, path2, expand, self._isfile, maxdepth)
         plan: list[Any] = []
         await super()._copy(path1, path2, recursive, None, maxdepth, only_plan=plan)
         sources = {source for source, dest in plan if source != dest}
@@ -422,6 +430,8 @@ class KeelhaulFileSystem(layers.Base, asyn.AsyncFileSystem):
     async def _put_file(self, lpath, rpath, mode="overwrite", callback=DEFAULT_CALLBACK, **options):
         if not os.path.isdir(lpath):
             options = writing(options, mode)
+            if isinstance(callback, str):
+                raise TypeError(f"the third argument is the callback: write mode={callback!r}")
             written = await step(self.client.put_file(*self._target(rpath), lpath, **options))
             callback.set_size(written.size)
             callback.absolute_update(written.size)
