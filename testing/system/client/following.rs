@@ -277,6 +277,15 @@ async fn o_163_a_writer_that_rests_does_not_hide_what_was_saved_since_its_last_b
     client.put(BUCKET, "a", Bytes::from("again"), live()).await.unwrap();
     assert_eq!(first_followed(client).await, b"again");
     write_until_followed(client, &mut upload, b"live").await;
+
+    // Nor does it take a follower that waits.
+    farm.put("a", &Bytes::from("once more")).await;
+    assert_eq!(first_followed(client).await, b"once more");
+    let is_followed = async || {
+        upload.write(&b"!"[..]).await.unwrap();
+        first_followed(client).await.starts_with(b"live")
+    };
+    eventually("it is followed", is_followed).await;
 }
 
 /// Only bytes that come after its gateway has heard of the name's last write count.
@@ -284,7 +293,8 @@ async fn write_until_followed(client: &Client, upload: &mut Upload, start: &[u8]
     for _ in 0..5 {
         upload.write(&b"!"[..]).await.unwrap();
         if first_of(follow(client, "a", 0).await).await.starts_with(start) {
-            return;
+            // From then on, a follow needs no wait.
+            return assert!(first_followed(client).await.starts_with(start));
         }
     }
     panic!("an upload that grows is passed over");
