@@ -22,6 +22,15 @@ It also saved half a job from a dropped Arrow stream, on a file that pandas had 
 **Why two stay.** A stage that has hidden its exception makes the same `write` and `close` as pandas' `to_pickle`. Without the look, half a job is saved or pandas is refused.
 A trace showed that `copy_files` drops whatever a close raises, so a refusal would lose the file in silence. Its calls are those of a stream that is dropped as its thread ends.
 
+Both were then taken out, and the tests of closes and of libraries were run.
+
+| Attempt | Result |
+|---|---|
+| Without the two looks | A failed job replaced an object, in `test_p2_c_an_exception_that_native_code_raises_and_hides_saves_nothing`. The test that calls `copy_files` failed too. |
+| [Also refuse every close that is then in doubt](../patches/fsspec-refuses-in-place-of-frames.patch), and ask no frame whether `with fsspec.open(...)` is ending | No failed job was saved, but 17 of 62 tests failed: pandas could not write CSV, JSON, pickle or Stata, and a job could not open a file and close it. |
+
+The second also shows that the end of `with fsspec.open(...)` is a new use of an old look: `195dfb0a` asked it only for cached files.
+
 **What was set aside.** fsspec flushes just before it closes, and no buffered wrapper does. But a job may flush too, and then fail.
 
 **Cost.** These now raise, and name `with fs.open(...)`: a wrapper's close inside `with fsspec.open(...)`, and a bare close after pyarrow has written CSV or a stream.
