@@ -184,7 +184,9 @@ class Interfaces:
         options |= dict.fromkeys(["stdin", "stdout", "stderr"], asyncio.subprocess.PIPE)
         options["env"] = os.environ | {"TOKIO_WORKER_THREADS": "2"}
         program, config = self.scene["program"], f"--config={self.scene['config']}"
-        process = await asyncio.create_subprocess_exec(program, *arguments, config, **options)
+        # A shell that starts the rig in the background ignores SIGINT, and so would the command.
+        line = "env", "--default-signal=INT", program, *arguments, config
+        process = await asyncio.create_subprocess_exec(*line, **options)
         try:
             yield process
         finally:

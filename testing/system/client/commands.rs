@@ -359,7 +359,8 @@ fn p4_g_an_interrupted_download_leaves_the_old_file_and_nothing_else() {
     shell.write("master", random_bytes(4, 200 * MIB));
     shell.ok("cp master kh://farm/master");
     shell.write("out/master", "old");
-    let mut download = shell.spawn("cp kh://farm/master out");
+    let mut download =
+        shell.with_sigint("--default-signal", "cp kh://farm/master out").spawn().unwrap();
     while fs::read_dir(shell.path("out")).unwrap().count() < 2 {
         assert!(download.try_wait().unwrap().is_none(), "it ended too soon");
         std::thread::yield_now();

@@ -40,10 +40,13 @@ fn p2_c_a_pipe_whose_writer_is_killed_is_not_saved() {
         ("exit 1", "", false),
         ("exec >&-; kill -9 $$", "", false),
         ("kill -9 $$", "cat | cat |", false),
+        ("exit 1", "cat |", false),
+        ("exec >&-; no-such-encoder", "cat | cat |", false),
+        ("trap '' PIPE; yes", "head -c 4000000 |", false),
         ("sh -c 'head -c 3000000 /dev/zero; kill -9 $$' || true", "", true),
         ("true", "cat | cat |", true),
         ("exec yes", "head -c 4000000 |", true),
-        ("trap '' PIPE; yes", "head -c 4000000 |", true),
+        ("trap '' PIPE; yes || true", "head -c 4000000 |", true),
     ] {
         let copy = shell.command("cp - kh://farm/a");
         let mut script = Command::new("sh");
@@ -84,17 +87,43 @@ fn p2_c_an_empty_pipe_replaces_no_bytes_unless_its_size_is_given() {
 }
 
 #[test]
+fn p2_c_a_token_that_cannot_read_saves_an_empty_pipe_to_a_new_name_only() {
+    let shell = Shell::new();
+    shell.write("old", "old");
+    shell.ok("cp old kh://farm/a");
+    let token = shell.ok(&format!("token {} --grant write:farm", shell.cluster.dir().display()));
+    let config = shell.config_with(|it| _ = it.insert("token".into(), token.trim().into()));
+    for (name, options, left) in [
+        ("a", "", "old"),
+        ("a", " --live", "old"),
+        ("a", " --idempotency-key j", "old"),
+        ("a", " --size 0", ""),
+        ("b", "", ""),
+        ("c", " --live", ""),
+        ("d", " --idempotency-key k", ""),
+        ("d", " --idempotency-key k", ""),
+    ] {
+        let mut copy = shell.command(&format!("cp - kh://farm/{name}{options} --config {config}"));
+        let output = copy.stdin(std::io::pipe().map(|it| it.0).unwrap()).output().unwrap();
+        assert_eq!(output.status.success(), left.is_empty(), "{name}{options}: {output:?}");
+        assert_eq!(shell.ok(&format!("cat kh://farm/{name}")), left);
+    }
+}
+
+#[test]
 fn p2_c_only_the_commands_that_feed_a_pipe_are_its_writers() {
     let shell = Shell::new();
     let (bytes, copy) = ("echo; head -c 3000000 /dev/zero", r#"{ read -r _; exec "$0" "$@"; }"#);
+    let jobs = "sh -c 'echo $$; exec sleep 600'";
     for (line, is_saved) in [
         (format!("(sh -c '{bytes}; kill -9 $$' | cat; true) | {copy}"), false),
+        (format!("save() {{ cat | {copy}; }}; sh -c '{bytes}; kill -9 $$' | save \"$@\""), false),
+        (format!("{jobs} | (read -r it; ({bytes}; kill $it; cat) | {copy})"), false),
         (
-            format!(
-                "sh -c 'echo $$; exec sleep 600' | (read -r it; ({bytes}; kill $it; cat) | {copy})"
-            ),
+            format!("{jobs} | (read -r it; ({bytes}; kill $it; cat <&3) 3<&0 </dev/null | {copy})"),
             true,
         ),
+        (format!("{jobs} | (read -r it; ({bytes}) | {copy}; code=$?; kill $it; exit $code)"), true),
     ] {
         let (copy, mut script) = (shell.command("cp - kh://farm/a"), Command::new("sh"));
         script.args(["-c", &line]).arg(copy.get_program()).args(copy.get_args());

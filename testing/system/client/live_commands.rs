@@ -1,10 +1,12 @@
 //! `cp --live` and `cat --follow`
 
-use std::io::{Read, Write};
-use std::process::{Child, Stdio};
+use std::fs::File;
+use std::io::{Read, Write, pipe};
+use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
 use keelhaul_lab::random_bytes;
+use rustix::fs::{OFlags, fcntl_setfl};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::shell::Shell;
@@ -50,7 +52,7 @@ fn o_167_a_signal_cancels_a_live_upload_and_ends_its_program() {
     let followers = cases.map(|(signal, source)| {
         let url = format!("kh://farm/{}", signal.as_raw());
         let mut follower = shell.spawn(&format!("cat {url} --follow --wait 1m"));
-        let mut writer = shell.command("cp --live");
+        let mut writer = shell.with_sigint("--default-signal", "cp --live");
         let mut writer = writer
             .args([source, &url])
             .stdin(Stdio::piped())
@@ -70,5 +72,57 @@ fn o_167_a_signal_cancels_a_live_upload_and_ends_its_program() {
             since.elapsed() < Duration::from_secs(90),
             "it was expected to resume, or its program ran on"
         );
+    }
+}
+
+#[test]
+fn a_signal_that_is_ignored_ends_no_transfer() {
+    let shell = Shell::new();
+    let deaf = |line| shell.with_sigint("--ignore-signal", line).stdin(Stdio::piped()).spawn();
+    let mut follower = shell.spawn("cat kh://farm/a --follow --wait 1m");
+    let mut writer = deaf("cp - kh://farm/a --live").unwrap();
+    let body = random_bytes(1, 3_000_000);
+    pass_on(&mut writer, &mut follower, &body[..4]);
+    kill_process(Pid::from_child(&writer), Signal::INT).unwrap();
+    drop(follower.stdout.take());
+    writer.stdin.take().unwrap().write_all(&body[4..]).unwrap();
+    assert!(writer.wait().unwrap().success());
+    follower.wait().unwrap();
+
+    assert!(Command::new("mkfifo").arg(shell.path("out")).status().unwrap().success());
+    let mut download = deaf("cp kh://farm/a out").unwrap();
+    let (mut output, mut got) = (File::open(shell.path("out")).unwrap(), Vec::new());
+    kill_process(Pid::from_child(&download), Signal::INT).unwrap();
+    output.read_to_end(&mut got).unwrap();
+    assert!(download.wait().unwrap().success() && got == body);
+}
+
+#[test]
+fn pipes_that_do_not_block_are_waited_for() {
+    let (shell, body) = (Shell::new(), random_bytes(1, 8_000_000));
+    let mut follower = shell.spawn("cat kh://farm/a --follow --wait 1m");
+    let (input, mut feed) = pipe().unwrap();
+    fcntl_setfl(&input, OFlags::NONBLOCK).unwrap();
+    let mut writer = shell.command("cp - kh://farm/a --live").stdin(input).spawn().unwrap();
+    for piece in body.chunks(50_000) {
+        feed.write_all(piece).unwrap();
+        follower.stdout.as_mut().unwrap().read_exact(&mut vec![0; piece.len()]).unwrap();
+    }
+    drop(feed);
+    assert!(writer.wait().unwrap().success() && follower.wait().unwrap().success());
+
+    for line in ["cat kh://farm/a", "cat kh://farm/a --follow", "ls kh://farm", "stat kh://farm/a"]
+    {
+        let (mut output, mut end) = pipe().unwrap();
+        fcntl_setfl(&end, OFlags::NONBLOCK).unwrap();
+        let mut filling = 0;
+        while let Ok(written) = end.write(&[0; 4096]) {
+            filling += written;
+        }
+        let mut reader = shell.command(line).stdout(end).spawn().unwrap();
+        // Meanwhile it comes to the full pipe.
+        let (expected, mut got) = ([(); 3].map(|()| shell.bytes(line)), Vec::new());
+        output.read_to_end(&mut got).unwrap();
+        assert!(reader.wait().unwrap().success() && got[filling..] == expected[0], "{line}");
     }
 }

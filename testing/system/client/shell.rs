@@ -54,6 +54,15 @@ impl Shell {
         command
     }
 
+    /// The command, with SIGINT as `env`'s `option` leaves it. A background job's tests inherit it as ignored.
+    pub(crate) fn with_sigint(&self, option: &str, line: &str) -> Command {
+        let (plain, mut command) = (self.command(line), Command::new("env"));
+        command.arg(format!("{option}=INT")).arg(plain.get_program()).args(plain.get_args());
+        command.envs(plain.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command.current_dir(&self.folder);
+        command
+    }
+
     pub(crate) fn spawn(&self, line: &str) -> Child {
         self.command(line).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap()
     }

@@ -10,6 +10,7 @@ use keelhaul_model::units::Time;
 use tokio::task::block_in_place;
 
 use super::cp::local;
+use crate::remote::output::Blocking;
 use crate::remote::{Cluster, Url};
 
 #[derive(clap::Args)]
@@ -56,7 +57,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn pass_on(follow: Follow) -> anyhow::Result<()> {
-    let (mut pieces, mut output) = (follow.into_stream(), local::stdout()?);
+    let (mut pieces, mut output) = (follow.into_stream(), Blocking(local::stdout()?));
     while let Some(piece) = pieces.try_next().await? {
         block_in_place(|| output.write_all(&piece))?;
     }

@@ -55,7 +55,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn print(entries: &[Entry], json: bool) -> io::Result<()> {
-    let mut out = BufWriter::new(io::stdout().lock());
+    let mut out = BufWriter::new(output::Blocking(io::stdout().lock()));
     for Entry { name, object } in entries {
         match (object, json) {
             (Some(object), true) => writeln!(out, "{}", output::json(name, object)),
@@ -91,7 +91,7 @@ async fn list_versions(
 }
 
 fn print_versions(entries: &[VersionEntry], json: bool) -> io::Result<()> {
-    let mut out = BufWriter::new(io::stdout().lock());
+    let mut out = BufWriter::new(output::Blocking(io::stdout().lock()));
     for VersionEntry { name, object, marker, replaced_ms } in entries {
         match (object, json) {
             (Some(object), true) => {

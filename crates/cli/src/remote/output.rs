@@ -2,16 +2,51 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::io::{self, Write};
+use std::io::{self, IoSlice, Write};
+use std::os::fd::AsFd;
 use std::time::{Duration, UNIX_EPOCH};
 
 pub(crate) use keelhaul_admin::printable;
 use keelhaul_client::{ObjectInfo, Written};
+use rustix::event::{PollFd, PollFlags, poll};
+use rustix::io::retry_on_intr;
 use serde_json::{Value, json};
 
 /// Prints a line. Unlike `println!`, it does not panic when the reader has gone.
 pub(crate) fn line(text: impl Display) -> io::Result<()> {
-    writeln!(io::stdout().lock(), "{text}")
+    let mut out = Blocking(io::stdout().lock());
+    writeln!(out, "{text}")?;
+    out.flush()
+}
+
+/// An output that waits for room, even if another process has made it non-blocking.
+pub(crate) struct Blocking<W>(pub(crate) W);
+
+impl<W: AsFd> Blocking<W> {
+    fn retry<T>(&mut self, mut write: impl FnMut(&mut W) -> io::Result<T>) -> io::Result<T> {
+        loop {
+            match write(&mut self.0) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                    retry_on_intr(|| poll(&mut [PollFd::new(&self.0, PollFlags::OUT)], None))?;
+                }
+                result => return result,
+            }
+        }
+    }
+}
+
+impl<W: Write + AsFd> Write for Blocking<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.retry(|it| it.write(bytes))
+    }
+
+    fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.retry(|it| it.write_vectored(slices))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.retry(W::flush)
+    }
 }
 
 /// Says what has gone wrong. A log that cannot be written is no reason to stop.

@@ -19,6 +19,7 @@ use walkdir::WalkDir;
 
 use super::spelling::Spellings;
 use crate::remote::Location;
+use crate::remote::output::Blocking;
 
 const READ_BYTES: usize = 128 << 10;
 /// How the name begins and ends of a file that is on its way in or out.
@@ -176,9 +177,9 @@ pub(crate) async fn drain(
     Ok(())
 }
 
-fn write_all(mut file: &File, mut slices: &mut [IoSlice]) -> io::Result<()> {
+fn write_all(file: &File, mut slices: &mut [IoSlice]) -> io::Result<()> {
     while !slices.is_empty() {
-        match file.write_vectored(slices) {
+        match Blocking(file).write_vectored(slices) {
             Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
             Ok(written) => IoSlice::advance_slices(&mut slices, written),
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {}

@@ -19,7 +19,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use futures::TryStreamExt;
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressStyle};
 use keelhaul_client::{Condition, Key, Metadata, MultipartId};
 use keelhaul_model::units::Length;
@@ -260,13 +261,13 @@ pub(super) async fn until_interrupted(
     work: impl Future<Output = anyhow::Result<()>> + Send + 'static,
     tasks: &TaskTracker,
 ) -> anyhow::Result<()> {
-    let mut interrupt = signal(SignalKind::interrupt())?;
-    let mut terminate = signal(SignalKind::terminate())?;
+    let listen = |it| signal(SignalKind::from_raw(it as i32));
+    let mut listeners = signals::signals().iter().map(listen).collect::<Result<Vec<_>, _>>()?;
+    let mut sent: FuturesUnordered<_> = listeners.iter_mut().map(|it| it.recv()).collect();
     let mut work = tasks.spawn(work);
     let result = tokio::select! {
         result = &mut work => result?,
-        _ = interrupt.recv() => Err(Interrupted.into()),
-        _ = terminate.recv() => Err(Interrupted.into()),
+        Some(_) = sent.next() => Err(Interrupted.into()),
     };
     work.abort();
     tasks.close();

@@ -13,8 +13,18 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::retry_on_intr;
 use tokio::task::spawn_blocking;
 
-fn signals() -> SigSet {
-    Signal::SIGINT | Signal::SIGTERM
+/// Those that are not ignored, as SIGINT is in a script's background job.
+pub(super) fn signals() -> SigSet {
+    [Signal::SIGINT, Signal::SIGTERM].into_iter().filter(|it| !is_ignored(*it)).collect()
+}
+
+#[allow(unsafe_code, reason = "no safe wrapper reads a signal's action")]
+fn is_ignored(signal: Signal) -> bool {
+    // SAFETY: all zeros is a valid action.
+    let mut action: libc::sigaction = unsafe { std::mem::zeroed() };
+    // SAFETY: with no new action it changes nothing, and writes only to `action`.
+    let result = unsafe { libc::sigaction(signal as i32, std::ptr::null(), &raw mut action) };
+    result == 0 && action.sa_sigaction == libc::SIG_IGN
 }
 
 /// Call it before any thread is started.

@@ -8,8 +8,8 @@ use std::os::unix::fs::{FileExt, FileTypeExt};
 use anyhow::{Context, bail, ensure};
 use indicatif::ProgressBar;
 use keelhaul_client::{
-    Client, Condition, CopyOptions, FileSource, GetOptions, Metadata, ObjectInfo, ObjectSource,
-    Pages, PutOptions, Source, Tag,
+    Client, Condition, CopyOptions, ErrorKind, FileSource, GetOptions, Metadata, ObjectInfo,
+    ObjectSource, Pages, PutOptions, ReaderSource, Source, Tag,
 };
 use keelhaul_model::checksum::BodySum;
 use keelhaul_s3::content_type_of;
@@ -19,7 +19,7 @@ use tokio_util::task::TaskTracker;
 
 use super::local::{self, Staged};
 use super::original::Original;
-use super::pipe::Pipe;
+use super::pipe::{Pipe, Spared, emptiness};
 use super::plan::{Pair, unless_resent};
 use super::program::Program;
 use super::signals::Interruptible;
@@ -219,13 +219,7 @@ impl Copier {
             _ => local::stdin()?,
         };
         if is_stream(&file)? {
-            let Extras { size, part, .. } = &self.extras;
-            let may_empty = size.is_some()
-                || part.is_some()
-                || self.condition == Some(Condition::Absent)
-                || !file.metadata()?.file_type().is_fifo();
-            let spared = (!may_empty).then(|| (self.dest_client(), url, self.extras.key.as_ref()));
-            return self.send(Interruptible(Pipe::new(file, spared)), url, stored).await;
+            return self.send_stream(file, url, stored).await;
         }
         // Standard input may have been read from.
         let source = FileSource::rest_of(file)?;
@@ -236,6 +230,36 @@ impl Copier {
         let written =
             self.dest_client().put_parallel(&url.bucket, &url.name, source, options).await?;
         Ok(output::written(written))
+    }
+
+    async fn send_stream(
+        &self,
+        file: File,
+        url: &Url,
+        stored: Metadata,
+    ) -> anyhow::Result<ObjectInfo> {
+        let (Extras { size, part, key, .. }, client) = (&self.extras, self.dest_client());
+        let may_empty = size.is_some()
+            || part.is_some()
+            || self.condition == Some(Condition::Absent)
+            || !file.metadata()?.file_type().is_fifo();
+        let (key, has_condition) = (key.as_ref(), self.condition.is_some());
+        let spared = Spared { client, url, key, has_condition, is_hidden: false.into() };
+        let pipe = Pipe::new(file, (!may_empty).then_some(&spared))?;
+        let sent = self.send(Interruptible(pipe), url, stored.clone()).await;
+        if sent.is_ok() || !spared.is_hidden.into_inner() {
+            return sent;
+        }
+        // Only a condition can tell this token that the name is new.
+        let (source, options) =
+            self.prepare(ReaderSource::new(tokio::io::empty(), Some(0)), stored);
+        let options = PutOptions { condition: Some(Condition::Absent), ..options };
+        match client.put(&url.bucket, &url.name, source, options).await {
+            Err(error) if error.kind() == ErrorKind::ConditionFailed => {
+                bail!(emptiness("the object exists"))
+            }
+            written => Ok(output::written(written?)),
+        }
     }
 
     /// Uploads `source` in one stream, as the object or as a part of it.

@@ -3,7 +3,7 @@
 //! Linux shows who is writing to a pipe, and from 6.15 on tells anyone who has a process's pidfd how that
 //! has ended.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, BinaryHeap, HashMap};
 use std::fs::{self, File};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
@@ -38,8 +38,17 @@ pub(super) struct Writers {
 struct Writer {
     pid: i32,
     pidfd: OwnedFd,
-    /// It writes to our pipe, and not to a filter's.
-    is_last: bool,
+    feeds: Feeds,
+}
+
+/// What a writer's output is. The later is the surer to reach us.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Feeds {
+    /// A pipe that a command has only inherited. In a function it reads that, and in a `while read` loop
+    /// it may not, so this writer may well run on.
+    Perhaps,
+    Filter,
+    Us,
 }
 
 impl Writers {
@@ -57,15 +66,15 @@ impl Writers {
                 by_output.entry(output).or_default().insert(pid);
             }
         }
-        let (mut writers, mut pipes) = (Vec::new(), vec![(own, true)]);
-        while let Some((pipe, is_last)) = pipes.pop() {
+        let (mut writers, mut pipes) = (Vec::new(), BinaryHeap::from([(Feeds::Us, own)]));
+        while let Some((feeds, pipe)) = pipes.pop() {
             let pids = by_output.remove(&pipe).unwrap_or_default();
             let watch = |&pid: &i32| {
                 let pidfd = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
-                (!pids.contains(&stat(pid, PARENT)?)).then_some(Writer { pid, pidfd, is_last })
+                (!pids.contains(&stat(pid, PARENT)?)).then_some(Writer { pid, pidfd, feeds })
             };
             writers.extend(pids.iter().filter_map(watch));
-            pipes.extend(pids.iter().filter_map(|pid| Some((own_input(*pid)?, false))));
+            pipes.extend(pids.iter().filter_map(|pid| input_of(*pid, feeds)));
         }
         Ok(Self { all: writers, ..Self::default() })
     }
@@ -73,7 +82,7 @@ impl Writers {
     /// How one of them has failed, if any has. Call it at the pipe's end.
     pub(super) async fn failure(&self) -> Option<ExitStatus> {
         let deadline = *self.ended.get_or_init(Instant::now) + EXITS_WITHIN;
-        let is_awaited = |it: &Writer| it.is_last && it.is_running();
+        let is_awaited = |it: &Writer| it.feeds != Feeds::Perhaps && it.is_running();
         while self.all.iter().any(is_awaited) && Instant::now() < deadline {
             sleep(LOOK_EVERY).await;
         }
@@ -81,11 +90,12 @@ impl Writers {
     }
 }
 
-/// The pipe that a process was given to read. One that it has only inherited, as in a `while read` loop, is
-/// its parent's.
-fn own_input(pid: i32) -> Option<PathBuf> {
+/// The standard input of a writer that `feeds` so, if that is a pipe.
+fn input_of(pid: i32, feeds: Feeds) -> Option<(Feeds, PathBuf)> {
     let input = |pid| pipe_of(format!("/proc/{pid}/fd/0"));
-    input(pid).filter(|own| stat(pid, PARENT).and_then(input).as_ref() != Some(own))
+    let pipe = input(pid)?;
+    let is_inherited = stat(pid, PARENT).and_then(input).as_ref() == Some(&pipe);
+    Some((feeds.min(if is_inherited { Feeds::Perhaps } else { Feeds::Filter }), pipe))
 }
 
 /// The name of the pipe that a link in /proc leads to, if it leads to one.
@@ -108,11 +118,11 @@ impl Writer {
         let is_exiting = stat(self.pid, FLAGS).is_some_and(|it| it & libc::PF_EXITING != 0);
         let unreaped = stat(self.pid, EXIT_CODE).filter(|_| is_exiting);
         let status = ExitStatus::from_raw(self.reaped().or(unreaped)?);
-        // A filter such as `head` stops reading. What feeds it then gets SIGPIPE, or exits with any code.
-        // A shell reports its child's signal as 128 and more.
+        // A filter such as `head` stops reading, and what feeds it then gets SIGPIPE. A shell reports its
+        // child's signal as 128 and more.
         let signal = status.signal().or(status.code().map(|code| code - 128))?;
-        let was_killed = (1..=libc::SIGRTMAX()).contains(&signal) && signal != libc::SIGPIPE;
-        (was_killed || self.is_last && !status.success()).then_some(status)
+        let was_cut_short = self.feeds != Feeds::Us && signal == libc::SIGPIPE;
+        (!status.success() && !was_cut_short).then_some(status)
     }
 
     #[allow(unsafe_code, reason = "no safe wrapper has this request")]
