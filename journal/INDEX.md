@@ -493,6 +493,8 @@
 - [A client command panicked if its standard error could not be written](bugs/command-panics-when-it-cannot-complain.md).
 - [Three commands did more or less than they were asked](bugs/commands-do-more-or-less-than-asked.md).
 - [A copy could fail while one gateway was cut off from one shard](bugs/copy-stays-with-a-gateway-that-lacks-a-shard.md).
+- [`cp` ended at a signal that was set to be ignored](bugs/cp-ends-at-an-ignored-signal.md).
+- [The command failed on a pipe that does not block](bugs/cp-fails-on-a-pipe-that-does-not-block.md).
 - [`cp -r` of many large files failed behind its own uploads](bugs/cp-of-many-large-files-times-out-behind-itself.md).
 - [`cp -r` left out an object, or a whole source, and succeeded](bugs/cp-r-leaves-sources-out.md).
 - [`cp -` saved a closed input as an empty object](bugs/cp-saves-a-closed-input-as-empty.md).
@@ -517,6 +519,7 @@
 - [A transaction of fsspec's `filecache` failed, and took effect](bugs/fsspec-caches-transaction-fails-and-takes-effect.md).
 - [One call of fsspec's `cat_ranges` gave bytes of two versions](bugs/fsspec-cat-ranges-mixes-two-versions.md).
 - [A compressed write through fsspec ended cleanly, and saved nothing](bugs/fsspec-compressed-write-saves-nothing.md).
+- [With a depth, fsspec put a file in its folder's place](bugs/fsspec-depth-puts-a-file-in-its-folders-place.md).
 - [The oldest fsspec's `dir::` took a folder for an object](bugs/fsspec-dir-layer-drops-a-last-slash.md).
 - [fsspec's constructors and caches dropped conditions and versions](bugs/fsspec-drops-keywords-in-constructors-and-caches.md).
 - [fsspec's exclusive open behind a cache replaced an object](bugs/fsspec-exclusive-open-behind-a-cache-replaces-an-object.md).
@@ -534,6 +537,7 @@
 - [`fs.open(path, version=V)` ended at the size of the current version](bugs/fsspec-pinned-version-is-cut-short.md).
 - [fsspec's `put` with a depth or a pattern left files out](bugs/fsspec-put-with-a-depth-leaves-files-out.md).
 - [A wrapper's close saved half of a failed job](bugs/fsspec-saves-on-a-wrappers-close.md).
+- [fsspec took a depth for the size of a batch](bugs/fsspec-takes-a-depth-for-a-batch-size.md).
 - [fsspec took a name with brackets for a pattern](bugs/fsspec-takes-a-name-for-a-pattern.md).
 - [An fsspec transaction took in other threads' writes](bugs/fsspec-transaction-is-shared-by-all-threads.md).
 - [A transaction of many files was saved in part](bugs/fsspec-transaction-runs-out-of-slots.md).
@@ -548,6 +552,7 @@
 - [The Go CDK's `Upload` replaced a good object with a partial one](bugs/go-cdk-upload-saves-a-partial-object.md).
 - [A Go client closed its connections without cancelling their streams](bugs/go-client-closes-without-cancelling.md).
 - [Running Go clients never used a gateway that had been added](bugs/go-clients-never-use-a-new-gateway.md).
+- [Go's paused follow asked again for an object of which it had all](bugs/go-follow-asks-again-at-its-end.md).
 - [Go gave up on a gateway that it was not dialling](bugs/go-gives-up-on-a-gateway-that-it-does-not-dial.md).
 - [Go's `Put` saved a prefix of a file that shrank](bugs/go-put-saves-a-file-that-shrinks.md).
 - [Go's repeat of a put saved a pipe without its first bytes](bugs/go-repeat-saves-a-pipe-without-its-start.md).
@@ -654,6 +659,7 @@
 - [`cluster up` waited in vain for nodes that were started under another group](bugs/up-waits-in-vain-for-another-group.md).
 - [Uploads that shared a slow link timed out while they were sending](bugs/uploads-on-a-slow-link-time-out-while-they-move.md).
 - [A write failed because the key that was made for it had expired](bugs/write-fails-because-its-own-key-has-expired.md).
+- [A token that may only write could not save an empty pipe](bugs/write-only-token-cannot-save-an-empty-pipe.md).
 
 ### In the keeper and storage
 

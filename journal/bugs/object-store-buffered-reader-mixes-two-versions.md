@@ -1,6 +1,6 @@
 # `object_store`'s `BufReader` mixes two versions
 
-**Status:** mended, by refusing some sound reads too. It was first written off as a limit, and a review of the limits reopened it.
+**Status:** mended for a reader whose metadata came from its own store, by refusing some sound reads too. It was first written off as a limit, and a review of the limits reopened it.
 
 **How it showed.** An object was replaced between two reads of one `BufReader`, which gave one old byte and
 one new, with no error.
@@ -36,8 +36,12 @@ could fall between two buffers of one reader.
 
 **The old size.** A reader whose object was replaced before the store's first range still got the new version, cut to the old size. To end cleanly, or to read a footer, it must ask for a range that ends
 at that size. So a store remembers each size that it has given for a name, and refuses a bare range that ends at a former one. That takes up to 20 bytes for each name that is listed.
-To refuse every range of a resized object would have failed a plain head, put and read. A description that the store did not give cannot be known to it: that reader's calls are those of a sound `get_range`.
+To refuse every range of a resized object would have failed a plain head, put and read.
 
-**Test.** `p4_e_a_buffered_reader_gives_one_version_or_fails` and `p4_e_a_buffered_reader_never_ends_a_new_version_at_the_old_size`.
+**What no store can mend.** Save `old`, keep its description anywhere, and replace it with `newer`. A reader made from that description calls `get_range(name, 0..3)` on a new store, and nothing else.
+So does a program that wants the first three bytes of `newer`, as `object_store`'s own suite does. The store must give both `new`, or refuse every bare range that ends before its object does.
+To share the sizes among a process's stores would not reach a description from another process or a table's log, and would end the way out that the refusal names, a new store. That was not built.
+
+**Test.** `p4_e_a_buffered_reader_gives_one_version_or_fails` and `p4_e_a_buffered_reader_never_ends_a_new_version_at_the_old_size`. The rest has [an expected failure](../../testing/known-bugs/guarantees/buffered-reader-cuts-an-object-to-its-old-size.py).
 
 **Topic:** In the clients and commands.

@@ -188,6 +188,20 @@ async fn p4_e_a_buffered_reader_never_ends_a_new_version_at_the_old_size() {
     }
 }
 
+/// testing/known-bugs/guarantees/buffered-reader-cuts-an-object-to-its-old-size.py runs this.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a known issue"]
+async fn p4_e_a_buffered_reader_with_another_stores_metadata_gives_one_version_or_fails() {
+    let (farm, path) = (Farm::single().await, Path::from("table"));
+    let [first, second] = [(); 2].map(|()| Store::new(farm.client.clone(), BUCKET));
+    farm.put("table", &"old".into()).await;
+    let meta = first.head(&path).await.unwrap();
+    farm.put("table", &"newer".into()).await;
+    let mut text = String::new();
+    let read = BufReader::new(Arc::new(second), &meta).read_to_string(&mut text).await;
+    assert!(read.is_err() || text == "old", "it has ended cleanly after {text:?}");
+}
+
 /// Replaces the object `old` once so many requests have ended.
 struct Overtaker(AtomicUsize, Client, Handle);
 
