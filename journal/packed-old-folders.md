@@ -18,6 +18,8 @@ are alike, and a cluster with a coded object of 4 MiB packs into 48 KB.
 The checks passed with ef32bf44 itself before any format changed, so they ask for nothing that it did not
 give. The two moves come from its debug build, which alone has crash points.
 
+Each later format has added its own: three from 195dfb0a, three from 3cb3b402, and three from fff2ca70 (catalog 4, shard 4, storage 6, backup 3).
+
 ## What could have made the tests rot
 
 | | |

@@ -113,7 +113,7 @@ fn an_old_bucket_can_keep_versions_and_have_a_delete_undone() {
 
 #[test]
 fn the_folder_of_a_single_server_opens_whole() {
-    for name in ["ef32bf44-single", "195dfb0a-single", "3cb3b402-single"] {
+    for name in ["ef32bf44-single", "195dfb0a-single", "3cb3b402-single", "fff2ca70-single"] {
         upgrade(name, |cluster, told, runtime| {
             cluster.start_server(&[]);
             runtime.block_on(told.check_reads(cluster));
@@ -178,6 +178,19 @@ fn p3_retentions_of_the_third_format_hold_and_their_writes_are_replayed() {
 }
 
 #[test]
+fn a_cluster_of_the_fourth_format_opens_whole() {
+    opens_whole("fff2ca70-healthy", |_, _, _| {});
+}
+
+#[test]
+fn p3_retentions_of_the_fourth_format_hold_and_their_writes_are_replayed() {
+    opens_whole("fff2ca70-locked", |cluster, told, _| {
+        told.check_s3_receipts(cluster);
+        assert_retained(cluster);
+    });
+}
+
+#[test]
 fn a_backup_of_the_second_format_restores_whole() {
     restores_whole("195dfb0a-configured");
 }
@@ -185,6 +198,11 @@ fn a_backup_of_the_second_format_restores_whole() {
 #[test]
 fn a_backup_of_the_third_format_restores_whole() {
     restores_whole("3cb3b402-locked");
+}
+
+#[test]
+fn a_backup_of_a_catalog_of_the_fourth_format_restores_whole() {
+    restores_whole("fff2ca70-locked");
 }
 
 fn restores_whole(name: &str) {
