@@ -15,15 +15,14 @@ member must also say that it has heard no later run. It says so only of a run th
 
 At first the new run asked only once, before it said anything else. An independent test paused the other member just then, and the shard stayed down. It now asks until it has caught up.
 
-A machine that is restored with its memory has a count as old as its disk. Other members notice that, unless its process crashes before it hears
-them. Its leader is then cold, and the notes judge.
+A machine that is restored with its memory has a count as old as its disk. At first that [passed if its process then crashed](restored-member-that-crashes-trusts-its-disk.md).
 
 [The other ways](../limits-of-any-design.md#one-dead-and-one-crashed) would cover a power cut too, but give up safety with one old disk.
 
 **What is left.** A power cut, a container whose `/dev/shm` is new, and a second crash in the moment before the other member has heard the new run.
 
-**Cost.** One `ftruncate` for each write to the log, and one more sync at each start.
-A crash after which the folder is replaced leaves a file with no blocks in `/dev/shm`. Speed was not measured.
+**Cost.** One write to memory for each write to the log, and one more sync at each start.
+Speed was not measured.
 
 **Tests.** `p1_f_three_with_one_dead_ride_out_crashes_but_take_no_copy_from_before_one`, and
 `p1_b_a_machine_does_not_vouch_for_a_member_that_has_run_elsewhere_since`. The cluster's simulator keeps such counts while it swaps disks.

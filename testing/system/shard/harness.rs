@@ -234,7 +234,9 @@ impl Member {
 impl Drop for Member {
     fn drop(&mut self) {
         let was_alive = self.is_alive();
+        let in_memory = was_alive.then(|| self.live_count()).flatten();
         let status = self.process.take().and_then(|mut it| it.kill().and_then(|()| it.wait()).ok());
+        in_memory.inspect(|file| _ = std::fs::remove_file(file));
         let log = std::fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let ending = status.filter(|status| !(was_alive && was_killed(*status)));

@@ -462,6 +462,50 @@ async fn p1_f_three_with_one_dead_ride_out_crashes_but_take_no_copy_from_before_
     ledger.verify(&shard).await;
 }
 
+/// The machine's memory is as old as its disk, and so agrees with it.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_a_member_that_comes_back_with_its_memory_and_crashes_does_not_trust_its_disk() {
+    let (mut shard, restored) = (Shard::start(3, "").await, 1);
+    shard.kill(&[2]);
+    let ledger = Ledger::new(&shard);
+    ledger.save(20).await;
+    crate::snapshots::freeze(&shard.members[restored]);
+    let file = shard.members[restored].live_count().unwrap();
+    let memory = std::fs::read(&file).unwrap();
+    shard.members[restored].keep_old_disk();
+    shard.members[restored].signal(Signal::CONT);
+    ledger.save(20).await;
+
+    shard.kill(&[restored]);
+    shard.members[restored].swap_disk(Old);
+    std::fs::write(file, memory).unwrap();
+    shard.launch(&[restored]);
+    for _ in 0..2 {
+        shard.stay_silent(&[restored], NEEDS_MEMBERS).await;
+    }
+    shard.bring_back(&[2]).await;
+    ledger.verify(&shard).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_member_leaves_one_file_in_memory_when_it_crashes_and_none_when_it_stops() {
+    let mut shard = Shard::start(3, "").await;
+    let ledger = Ledger::new(&shard);
+    shard.copy_disk_and_kill(0, &[]);
+    for disk in [Intact, Old, Empty] {
+        ledger.save(5).await;
+        let file = eventually_some("it counts", async || shard.members[0].live_count()).await;
+        shard.kill(&[0]);
+        assert!(file.exists());
+        shard.members[0].swap_disk(disk);
+        shard.bring_back(&[0]).await;
+        assert!(!file.exists());
+    }
+    let file = eventually_some("it counts", async || shard.members[0].live_count()).await;
+    shard.members[0].stop(Signal::TERM);
+    assert!(!file.exists());
+}
+
 /// The member runs on another machine for a while. The first still has its old folder, and its count.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_b_a_machine_does_not_vouch_for_a_member_that_has_run_elsewhere_since() {

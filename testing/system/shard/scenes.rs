@@ -169,7 +169,7 @@ impl Member {
 
     /// The file in the machine's memory in which its process counts its writes.
     pub(crate) fn live_count(&self) -> Option<PathBuf> {
-        let open = fs::read_dir(format!("/proc/{}/fd", self.pid())).unwrap();
+        let open = fs::read_dir(format!("/proc/{}/fd", self.pid())).ok()?;
         let mut files = open.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
         files.find(|file| file.to_string_lossy().starts_with("/dev/shm/keelhaul-count-"))
     }

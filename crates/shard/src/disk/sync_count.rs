@@ -11,7 +11,6 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use super::live_count::LiveCount;
 use crate::member::DiskError;
 
 const NAME: &str = "tally";
@@ -22,7 +21,6 @@ pub(super) struct SyncCount {
     count: u64,
     /// Unless the copy is synced, a power cut can leave an older one, which is a weaker check.
     pub(super) is_synced: bool,
-    pub(super) live: Option<LiveCount>,
 }
 
 impl SyncCount {
@@ -42,7 +40,7 @@ impl SyncCount {
             Some(synced) => Err(DiskError::Damaged(format!(
                 "the log has only {count} of the {synced} writes that were synced"
             ))),
-            None => Ok(Self { file, count, is_synced: false, live: None }),
+            None => Ok(Self { file, count, is_synced: false }),
         }
     }
 
@@ -54,7 +52,6 @@ impl SyncCount {
     /// That write has been synced.
     pub(super) fn advance(&mut self) -> io::Result<()> {
         self.count += 1;
-        self.live.iter().try_for_each(|live| live.set(self.count))?;
         self.file.write_all_at(&encode(self.count), 0)?;
         if self.is_synced { self.file.sync_data() } else { Ok(()) }
     }

@@ -183,7 +183,7 @@ impl Server {
         let listener = self.node.listen()?;
         // Each is a task of its own, so that none waits for another. They all end with this run.
         let mut tasks = tokio::task::JoinSet::new();
-        if let Some(crashed) = run.crashed_run() {
+        if let Some(crashed) = run.take_over_machine() {
             tasks.spawn(run.clone().succeed(crashed));
         }
         let (shown, retire) = (run.clone(), stop.clone());
@@ -205,7 +205,7 @@ impl Server {
         let result = task::spawn_on(self.threads.raft.clone(), driver).await;
         let result = result.expect("a member cannot go on after its driver has panicked");
         tasks.shutdown().await;
-        run.log.take_live_count(run.tallies.own_run());
+        run.log.take_live_counts(None);
         if result.is_ok() && !shutdown.is_cancelled() {
             drop(links);
             return Holdings::of(&run, &stop).serve_retired(shutdown).await;

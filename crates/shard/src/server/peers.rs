@@ -21,7 +21,7 @@ use super::creation::{Creation, Introduction};
 use super::tally::{Tally, Verdict};
 use super::{Caller, Event, Run};
 use crate::MemberConfig;
-use crate::engine::{Engine, Marks};
+use crate::engine::{Engine, Log, Marks};
 use crate::member::{DiskError, MemberId, Message, Settings};
 use crate::timers::RETRY_AFTER;
 
@@ -161,7 +161,11 @@ impl<E: Engine> Run<E> {
                 let connection = self.dial(&member, Purpose::Link).await?;
                 *peer.connection.lock() = Some(connection.clone());
                 linked_at = Some(Instant::now());
-                let tally = || self.tallies.to_send(id);
+                let tally = || {
+                    let tally = self.tallies.to_send(id);
+                    self.log.count_received(id, tally.received());
+                    tally
+                };
                 send_messages(&connection, &mut outbox, &self.creation, tally).await
             };
             let ended = tokio::select! {

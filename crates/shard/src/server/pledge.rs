@@ -7,7 +7,8 @@
 //!   anything. So if the pledge is still there, nothing has been promised since it was written.
 //! - It is one of three, and its process has crashed. That run left its number in the log, and the count
 //!   of its writes in the machine's memory. A later run has either removed that count, or needed both
-//!   other members. And one of those says that it has heard of none.
+//!   other members. And one of those says that it has heard of none, and that the counts in
+//!   that memory are not from [a snapshot](super::tally) of it.
 //!
 //! A machine that loses power leaves none of these, and its disk cannot be told from an earlier copy.
 
@@ -21,7 +22,7 @@ use tokio::time::{sleep, timeout};
 
 use super::peers::Purpose;
 use super::{Event, Run, blocking};
-use crate::engine::{Engine, Log, Pledge};
+use crate::engine::{Engine, LiveCounts, Log, Pledge};
 use crate::member::{DiskError, MemberId};
 use crate::timers::RETRY_AFTER;
 
@@ -30,11 +31,13 @@ const MACHINE: u64 = 0;
 
 /// For a log that has all that its member has ever promised.
 pub(super) fn leave_with_machine(log: &impl Log, run: u64) -> Result<(), DiskError> {
-    if let Err(error) = log.keep_live_count(run) {
-        tracing::warn!(%error, "cannot use /dev/shm, so after a crash this member will need both others");
-        return Ok(());
-    }
     log.keep_pledge(Pledge { holder: MACHINE, token: run })
+}
+
+/// The run that has crashed, if the log has all its writes.
+fn crashed_run(log: &impl Log) -> Option<(u64, LiveCounts)> {
+    let run = log.pledge().filter(|it| it.holder == MACHINE).map(|it| it.token);
+    run.zip(log.take_live_counts(run)).filter(|(_, counts)| log.count() >= counts.writes)
 }
 
 impl<E: Engine> Run<E> {
@@ -60,10 +63,17 @@ impl<E: Engine> Run<E> {
         self.ask(holder, Operation::RedeemPledge(token)).await
     }
 
-    /// The run that has crashed, if the log has all its writes. Must come before this run writes any.
-    pub(super) fn crashed_run(&self) -> Option<u64> {
-        let run = self.log.pledge().filter(|it| it.holder == MACHINE)?.token;
-        (self.log.count() >= self.log.take_live_count(run)?).then_some(run)
+    /// Begins this run's counts, and gives the run that has crashed. Must come before any link or write.
+    pub(super) fn take_over_machine(&self) -> Option<u64> {
+        let crashed = crashed_run(&self.log);
+        if self.server.settings.size == 3
+            && let Err(error) = self.log.keep_live_counts(self.tallies.own_run())
+        {
+            tracing::warn!(%error, "cannot use /dev/shm, so after a crash this member will need both others");
+        }
+        let (run, counts) = crashed?;
+        self.tallies.go_on_from(counts.received);
+        Some(run)
     }
 
     /// Asks the others whether any run has come since the `earlier` one, for as long as that matters.

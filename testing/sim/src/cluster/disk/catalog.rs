@@ -13,9 +13,9 @@ use keelhaul_catalog::transport::remote::protocol::{self, Found, Query, Row, Spa
 use keelhaul_model::note::KeptNote;
 use keelhaul_mux::{ClientStream, ServerStream};
 use keelhaul_shard::engine::{
-    Database, Engine, Figures, Files, Log, Marks, Pledge, ReadError, Tenure, Tier,
+    Database, Engine, Figures, Files, LiveCounts, Log, Marks, Pledge, ReadError, Tenure, Tier,
 };
-use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, Store, StoredLog};
+use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, MemberId, Store, StoredLog};
 use keelhaul_shard::{Config, Error};
 use keelhaul_sim::MemoryLog;
 use prost::Message;
@@ -37,7 +37,7 @@ pub(crate) struct CatalogDisk {
     pub(super) device: Device,
     state: Arc<Mutex<State>>,
     /// By run. They are in the machine's memory, so every copy of the disk sees the latest.
-    live_counts: Arc<Mutex<BTreeMap<u64, u64>>>,
+    live_counts: Arc<Mutex<BTreeMap<u64, LiveCounts>>>,
 }
 
 #[derive(Clone, Default)]
@@ -206,7 +206,7 @@ impl Log for DiskLog {
         }
         self.0.device.wait(0.5);
         if let State { counted_run: Some(run), count, .. } = *lock(&self.0.state) {
-            lock(&self.0.live_counts).insert(run, count);
+            lock(&self.0.live_counts).entry(run).or_default().writes = count;
         }
         if fails { Err(DiskError::Failed("the log cannot be synced".into())) } else { Ok(()) }
     }
@@ -223,15 +223,22 @@ impl Log for DiskLog {
         self.write(&[]).map(|()| lock(&self.0.state).pledge = Some(pledge))
     }
 
-    fn keep_live_count(&self, run: u64) -> io::Result<()> {
+    fn keep_live_counts(&self, run: u64) -> io::Result<()> {
         lock(&self.0.state).counted_run = Some(run);
         Ok(())
     }
 
+    fn count_received(&self, from: MemberId, count: u64) {
+        if let Some(run) = lock(&self.0.state).counted_run {
+            lock(&self.0.live_counts).entry(run).or_default().received.insert(from, count);
+        }
+    }
+
     /// The machine may have lost power since.
-    fn take_live_count(&self, run: u64) -> Option<u64> {
-        lock(&self.0.state).counted_run.take_if(|it| *it == run);
-        lock(&self.0.live_counts).remove(&run).filter(|_| kernel::chance(0.8))
+    fn take_live_counts(&self, run: Option<u64>) -> Option<LiveCounts> {
+        lock(&self.0.state).counted_run = None;
+        let mut all = std::mem::take(&mut *lock(&self.0.live_counts));
+        all.remove(&run?).filter(|_| kernel::chance(0.8))
     }
 
     fn notes(&self) -> Vec<KeptNote> {
