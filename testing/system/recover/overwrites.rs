@@ -2,7 +2,8 @@
 
 use std::fs;
 
-use keelhaul_client::{Condition, ErrorKind, PutOptions, SetOptions};
+use futures::future::join_all;
+use keelhaul_client::{Condition, ErrorKind, Key, PutOptions, SetOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
 use keelhaul_lab::folders::{change_folders, copy_aside, exchange};
 use keelhaul_lab::{Cluster, KIB, MIB, random_bytes};
@@ -91,6 +92,36 @@ async fn a_restore_takes_a_successor_only_where_bytes_are_gone_and_it_may_share_
     wait_for_bytes(&farm, 4 * KIB);
     for (name, body) in names.into_iter().zip([&old, &old, &new]) {
         farm.assert_holds(name, body).await;
+    }
+}
+
+/// Each receipt repeats its name, so these names' successions fill more than a storage node takes at once.
+#[tokio::test(flavor = "multi_thread")]
+async fn long_names_with_many_receipts_are_collected_and_their_overwrites_found_again() {
+    let mut farm = farm(1).await;
+    let names = Vec::from_iter((0..64).map(|number| format!("{number:01024}")));
+    let (old, new) = (random_bytes(1, 10), random_bytes(2, 20));
+    join_all(names.iter().map(|name| farm.put(name, &old))).await;
+    let backup = back_up(&farm);
+
+    let keepers = farm.cluster.names("keeper");
+    keepers.iter().for_each(|it| farm.cluster.kill(it));
+    let replace = async |name: &String| {
+        farm.client.put(BUCKET, name, new.clone(), keyed("put")).await.unwrap();
+        for number in 0..32 {
+            let (key, content_type) = (Some(Key::new(number.to_string())), Some("a/b".into()));
+            let options = SetOptions { key, content_type, ..Default::default() };
+            farm.client.set(BUCKET, name, options).await.unwrap();
+        }
+    };
+    join_all(names.iter().map(replace)).await;
+    farm.cluster.start_all();
+    wait_for_bytes(&farm, 64 * new.len());
+
+    farm.cluster.recover(&["--backup", &backup]);
+    farm.client = connect(&farm.cluster, |_| {}).0;
+    for name in &names {
+        farm.assert_holds(name, &new).await;
     }
 }
 

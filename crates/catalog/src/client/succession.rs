@@ -19,8 +19,10 @@ use crate::format::records::{Receipt, Record};
 use crate::transport::Query;
 use crate::{Collector, Error, Garbage, Result};
 
-/// So many of the largest take about 1 MiB.
-const NAMES_PER_PAGE: usize = 64;
+/// So many of the largest records take about 1 MiB.
+const NAMES_PER_READ: usize = 64;
+/// A page ends once it has this much, which is half of what a storage node takes.
+const PAGE_BYTES: usize = 1 << 20;
 /// For each name: that of the put, and those of the latest sets.
 const MAX_RECEIPTS: usize = 32;
 
@@ -50,8 +52,16 @@ pub struct Succession {
 impl Succession {
     /// What storage nodes are to be given.
     pub fn pages(all: &[Self]) -> Vec<Bytes> {
-        let page = |it: &[Self]| SuccessionPage { successions: it.to_vec() }.encode_to_vec().into();
-        all.chunks(NAMES_PER_PAGE).map(page).collect()
+        let (mut pages, mut page) = (Vec::new(), Vec::new());
+        for succession in all {
+            // The encodings of two pages, joined, are one page.
+            page.extend(SuccessionPage { successions: vec![succession.clone()] }.encode_to_vec());
+            if page.len() >= PAGE_BYTES {
+                pages.push(std::mem::take(&mut page).into());
+            }
+        }
+        pages.extend((!page.is_empty()).then(|| page.into()));
+        pages
     }
 }
 
@@ -71,7 +81,7 @@ impl Collector<'_> {
         let names = Vec::from_iter(notes.chunk_by(|a, b| a.owner == b.owner));
         let ranges = names.chunk_by(|a, b| std::sync::Arc::ptr_eq(&a[0].range, &b[0].range));
         let mut pages = Vec::new();
-        for names in Vec::from_iter(ranges.flat_map(|it| it.chunks(NAMES_PER_PAGE))) {
+        for names in Vec::from_iter(ranges.flat_map(|it| it.chunks(NAMES_PER_READ))) {
             pages.extend(Succession::pages(&self.page_of(names).await?));
         }
         Ok(pages)
