@@ -121,7 +121,7 @@ Of [the bugs that three audits missed](testing-beyond-faults.md), these are caug
 | 5 | `plus-is-no-space` | `Script` | 1 |
 | 6, the upload | `upload-outlives-bucket` | `Script` | 0 |
 | 6, the download | None: it is in the command line. With its sync taken out, `p1_a_files_that_a_command_has_reported_survive_a_power_cut` fails | | |
-| 7 | `requests-uncharged` | `Budget`, by the real heap | 14 |
+| 7 | `requests-uncharged` was caught by `Budget` at seed 14. [Only an ordinary test catches it now](runs/two-surviving-mutants.md) | | |
 | 8 | `unread-lists-hold-memory` | `Isolation` | 132 |
 | 9 | `strangers-never-evicted` | `Isolation` | 18 |
 | 10 | `no-reserved-slots` | `Isolation` | 127 |

@@ -35,7 +35,7 @@ is now refused, and one uses a token that a restore has withdrawn. Two lacked a 
 ## Mutants, on `3cb3b402`
 
 The first 67 of 127 ran, and 66 were noticed. `best-asks-once` passed 1,000 seeds. The next, `requests-uncharged`, was stopped
-unnoticed after about 300. Neither has been traced.
+unnoticed after about 300. [Both were traced later](two-surviving-mutants.md).
 
 ## Not yet shown
 
@@ -45,7 +45,7 @@ unnoticed after about 300. Neither has been traced.
 - The tests of late batches of a restore, of members on one machine, and several of the libraries' were not seen to fail.
 - After storage nodes were drained and the catalog restored, an independent script that waits 15 s still finds neither version.
   The ordinary test waits for health, and passes.
-- `keelhaul-fill` made a root that keepers took for one created twice. A list of witnesses in its history did not make it serve, for a reason
-  that was not traced. It now marks its rows as inherited.
+- `keelhaul-fill` made a root that keepers took for one created twice. A list of witnesses in its history [did not make it serve](../bugs/filled-root-does-not-serve.md).
+  It now marks its rows as inherited.
 
 **Topic:** Testing and measuring.

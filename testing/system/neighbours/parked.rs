@@ -60,12 +60,21 @@ async fn read_a_little(connection: &Connection, read: Operation) -> ClientStream
 
 /// It has sent a block, and so has an open chunk on three nodes.
 async fn park_an_upload(rude: &Rude, connection: &Connection) -> ClientStream {
+    park_a_put(rude, connection, metadata()).await
+}
+
+async fn park_an_upload_with_much_metadata(rude: &Rude, connection: &Connection) -> ClientStream {
+    let attributes = (0..200).map(|number| (format!("{number:03}"), String::new())).collect();
+    park_a_put(rude, connection, Metadata { attributes, ..metadata() }).await
+}
+
+async fn park_a_put(rude: &Rude, connection: &Connection, metadata: Metadata) -> ClientStream {
     let key = Some(IdempotencyKey {
         id: random_bytes(rand::random(), 16).into(),
         issued_ms: 0,
         ..Default::default()
     });
-    let (bucket, name, metadata) = (BUCKET.into(), NAME.into(), Some(metadata()));
+    let (bucket, name, metadata) = (BUCKET.into(), NAME.into(), Some(metadata));
     let put = Operation::Put(Put { bucket, name, key, metadata, ..Put::default() });
     let stream =
         connection.open(Open { body: vec![rude.block.clone()], ..open(put) }).await.unwrap();
@@ -141,6 +150,11 @@ async fn p5_l_a_parked_follower_costs_at_most_5_kib_and_is_charged_for_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_l_a_parked_upload_costs_at_most_4_kib_and_is_charged_for_it() {
     assert_cheap(MOST_BYTES, park_an_upload).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_l_a_parked_upload_is_charged_for_its_metadata() {
+    assert_cheap(24 * KIB, park_an_upload_with_much_metadata).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

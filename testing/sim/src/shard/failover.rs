@@ -28,6 +28,9 @@ impl World {
         trace!(self, "ENDING m{} is {}", leader + 1, if is_killed { "killed" } else { "paused" });
         if is_killed {
             self.crash(leader);
+            if self.rng.bool() {
+                self.let_one_find_out_first(leader)?;
+            }
             self.refuse_connections(leader);
         } else {
             self.pause(leader, self.now + timeout * 8);
@@ -42,6 +45,15 @@ impl World {
         require!(is_replaced, Failover, "nobody has taken over from m{} in time", leader + 1);
         self.counts.note(Count::Failover);
         Ok(())
+    }
+
+    /// It stands for election while the others still trust the `dead` leader, and ignore it.
+    fn let_one_find_out_first(&mut self, dead: Seat) -> Verdict {
+        let first = (dead + self.rng.usize(1..self.plan.size)) % self.plan.size;
+        // The leader's last words would make it trust that one again.
+        self.run_for(2 * self.conditions.latency)?;
+        self.tell(first, Input::Refused(dead));
+        self.run_for(2 * self.conditions.latency)
     }
 
     pub(super) fn false_alarms(&mut self) -> Verdict {
