@@ -387,6 +387,7 @@
 - [Deletes of names that did not exist filled a full shard's disks](bugs/deletes-of-nothing-stop-a-full-shard.md).
 - [Members' fast clocks ended `grace` and other waits early](bugs/fast-clocks-end-waits-early.md).
 - [A leader's fast clock let a retry apply twice](bugs/fast-leader-forgets-receipts.md).
+- [A root that `keelhaul-fill` had made did not serve](bugs/filled-root-does-not-serve.md).
 - [In a member's first run, its log could grow without bound](bugs/first-run-never-frees-moved-log-entries.md).
 - [Followers found only 16 of a name's live uploads, and waited longer than they had asked](bugs/followers-find-only-sixteen-uploads.md).
 - [The report told the operator to wipe a new shard that was well](bugs/fresh-shard-is-reported-as-used.md).
@@ -399,6 +400,7 @@
 - [The cluster was healthy while a member was too slow to vote](bugs/healthy-while-a-member-is-too-slow-to-vote.md).
 - [The cluster was healthy while two members could not reach each other](bugs/healthy-while-two-members-cannot-meet.md).
 - [The keeper deleted saved bytes on the word of an old shard](bugs/keeper-collects-by-an-old-shard.md).
+- [Large successions stopped all collection](bugs/large-successions-stop-collection.md).
 - [A late repeat of a restore's batch undid part of a later one](bugs/late-batch-of-a-restore-undoes-a-later-one.md).
 - [A delayed change of settings locked a later bucket of the name](bugs/late-change-locks-a-later-bucket.md).
 - [Putting the latest folders back stopped a shard that had lost nothing](bugs/latest-folders-stop-a-shard-that-lost-nothing.md).
@@ -457,6 +459,7 @@
 - [A restore revived revoked access, lifted locks, and published private objects](bugs/restore-widens-access.md).
 - [A restore with a slow clock let a retry apply twice](bugs/restore-with-a-slow-clock.md).
 - [A member that was restored with its memory made a leader warm](bugs/restored-member-makes-a-warm-leader.md).
+- [A member that was restored with its memory, and then crashed, trusted its old disk](bugs/restored-member-that-crashes-trusts-its-disk.md).
 - [`resume-collection` could cover a later loss](bugs/resume-collection-pardons-a-later-loss.md).
 - [A rival hid a live upload from new followers](bugs/rival-hides-a-live-upload.md). A dead upload and a resting one look the same until they are asked.
 - [A rolled-back leader overwrote the only copy of saved writes](bugs/rolled-back-leader-overwrites-the-only-copy.md).
@@ -776,6 +779,7 @@
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
+- [Two mutants that the simulator had stopped noticing](runs/two-surviving-mutants.md).
 
 ## Replaced
 

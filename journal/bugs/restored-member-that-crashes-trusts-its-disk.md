@@ -24,6 +24,7 @@ that crashes in `fff2ca70` and starts in a later build waits for both others. So
 
 **Tests.** `p1_b_a_member_that_comes_back_with_its_memory_and_crashes_does_not_trust_its_disk`,
 `a_run_that_goes_on_from_a_snapshot_is_no_successor_however_much_it_is_told`, and `a_member_leaves_one_file_in_memory_when_it_crashes_and_none_when_it_stops`.
-The first passed without the fix as long as it had an election timeout of 2 s, since its 5 s of silence were over before the election.
+The first passed without the fix as long as it had an election timeout of 2 s, since its 5 s of silence were over before the election. Two older tests
+had that scene, and now wait for 10 s.
 
 **Topic:** In the catalog.

@@ -423,8 +423,8 @@ async fn p1_f_three_with_one_dead_take_a_clean_restart_but_not_the_same_disk_twi
     shard.members[restarted].stop(Signal::TERM);
     shard.members[restarted].swap_disk(Old);
     shard.launch(&[restarted]);
-    // The two together outlast the time for which a member that trusts its disk waits.
-    for _ in 0..2 {
+    // Together they outlast the time for which a member that trusts its disk waits, and an election.
+    for _ in 0..4 {
         shard.stay_silent(&[restarted], NEEDS_MEMBERS).await;
     }
     shard.bring_back(&[2]).await;
@@ -455,7 +455,7 @@ async fn p1_f_three_with_one_dead_ride_out_crashes_but_take_no_copy_from_before_
     shard.kill(&[crashed]);
     shard.members[crashed].swap_disk(Old);
     shard.launch(&[crashed]);
-    for _ in 0..2 {
+    for _ in 0..4 {
         shard.stay_silent(&[crashed], NEEDS_MEMBERS).await;
     }
     shard.bring_back(&[2]).await;
