@@ -17,7 +17,7 @@ A conditional write gets no key, or two workers that raced for a lock could both
 **What was rejected.** `Connection: close` on every answer would stop libcurl's resends, at a handshake for each read, and not behind a proxy.
 
 **Cost.** Each put, copy, tagging or delete by that SDK takes one more lookup and one more commit, which an access log shows as refused writes. Parts take none.
-Its retry after a newer write gets 500, and not its first answer. So can a forked worker, with no fault, if another has sent the same head for the same name in the same second.
+Its retry after a newer write gets 500, and not its first answer. So could [a forked worker, with no fault](forked-jobs-of-the-sdk-for-cpp-get-500.md).
 
 **What is left.** Receipts are kept under a name in a bucket. So a bucket's creation leaves none, and nor does a change by a token that may neither write nor delete. A proxy that does not
 show itself hides which connections are new.

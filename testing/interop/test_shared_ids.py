@@ -1,14 +1,20 @@
 """The requests of AWS's SDK for C++, whose forked users all send the same invocation ids."""
 
+import datetime
 import http.client
 import time
 import urllib.parse
 from contextlib import closing
+from unittest import mock
 
 from .harness import RawCase, fetch
 
 
 class SharedIds(RawCase):
+    def setUp(self):
+        super().setUp()
+        self.began = datetime.datetime.now(datetime.UTC)
+
     def writes(self):
         self.put("source", b"first")
         tags = b"<Tagging><TagSet><Tag><Key>k</Key><Value>v</Value></Tag></TagSet></Tagging>"
@@ -22,7 +28,11 @@ class SharedIds(RawCase):
             self.put("a", b"old")
             yield write
 
-    def request(self, write, attempt):
+    def request(self, write, attempt, minute=None):
+        if minute is not None:
+            date = self.began + datetime.timedelta(minutes=minute)
+            with mock.patch("botocore.auth.get_current_datetime", return_value=date):
+                return self.request(write, attempt)
         method, target, body, headers = write
         marks = {"amz-sdk-invocation-id": "inherited", "amz-sdk-request": f"attempt={attempt}"}
         signed = self.sign(method, target, headers | marks | {"User-Agent": "aws-sdk-cpp/1.11.920"})
@@ -109,3 +119,33 @@ class SharedIds(RawCase):
                     self.assertFalse(self.is_untouched(), write)
             # The next signatures have another date.
             time.sleep(1)
+
+    def assert_is_applied(self, connection, request):
+        self.put("a", b"newer")
+        self.send_on(connection, request)
+        self.assertFalse(self.is_untouched(), request)
+
+    def test_p1_so_is_that_of_each_worker_that_has_its_own_connection_in_one_second(self):
+        for write in self.writes():
+            request = self.request(write, 1)
+            for _ in range(3):
+                self.assert_is_applied(self.used_connection(), request)
+            self.assert_takes_effect_once(request)
+
+    def test_p1_a_retry_that_has_failed_stops_no_other_worker(self):
+        for write in self.writes():
+            self.assert_is_applied(self.used_connection(), self.request(write, 1))
+            self.put("a", b"newer")
+            self.assertFalse(self.succeeds(self.request(write, 2)))
+            self.assert_is_applied(self.used_connection(), self.request(write, 1))
+
+    def test_p1_a_retry_stops_only_first_attempts_that_could_be_its_own(self):
+        for write in self.writes():
+            self.assertTrue(self.succeeds(self.request(write, 1, minute=-9)))
+            self.assertTrue(self.succeeds(self.request(write, 2, minute=5)))
+            self.put("a", b"newer")
+            # The last has a clock that went back before its retry.
+            for minute in -8, 5, 6:
+                self.assertFalse(self.succeeds(self.request(write, 1, minute)))
+                self.assertTrue(self.is_untouched())
+            self.assert_is_applied(self.used_connection(), self.request(write, 1, minute=7))

@@ -211,7 +211,7 @@ impl Account {
             && let Some(verb) = [Verb::Delete, Verb::Write].into_iter().find(is_granted)
         {
             let client = &self.clients.lease().map_err(to_s3)?;
-            shared.claim(Receipts { client, at, verb }, key, attempt.may_be_repeat).await?;
+            shared.claim(Receipts { client, at, verb }, key).await?;
         }
         Ok(())
     }

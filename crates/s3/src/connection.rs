@@ -116,7 +116,7 @@ where
     let (interim, is_chunked) = (Interim::default(), &AtomicBool::new(false));
     let is_cut = |error: hyper::Error| error.is_user() && is_chunked.load(Ordering::Relaxed);
     let activity = Arc::new(Activity::default());
-    let (used, is_unheeded) = (Carrier::unique(), &AtomicBool::new(false));
+    let is_unheeded = &AtomicBool::new(false);
     let service = service_fn(|mut request: Request<_>| {
         // Only these can wait for a writer.
         let is_viewer =
@@ -124,7 +124,7 @@ where
         let under_way = activity.begin_request(is_viewer);
         let now = Instant::now();
         let is_first = is_first.swap(false, Ordering::Relaxed);
-        request.extensions_mut().insert(if is_first { Carrier::FRESH } else { used });
+        request.extensions_mut().insert(if is_first { Carrier::FRESH } else { Carrier::USED });
         request.extensions_mut().insert(match is_first {
             true => Arrival { order: accepted, sent_by: first_sent_by.unwrap_or(now) },
             false => Arrival { order: now, sent_by: now },

@@ -51,7 +51,7 @@ impl Attempt {
             || headers::text(headers, "amz-sdk-retry").is_some_and(|it| it.starts_with("0/"));
         let may_be_repeat = !is_first;
         if Agent::of(headers).repeats_invocation_ids() {
-            let shared = Some(SharedId::of(request, &call));
+            let shared = Some(SharedId::of(request, &call, may_be_repeat));
             return Self { may_be_repeat, shared, ..Self::default() };
         }
         // A library that splits a call into parts may give them all its headers.

@@ -8,27 +8,37 @@
 //!
 //! `attempt=1` alone proves little. libcurl sends the very same bytes again if a connection that it
 //! has used before dies, and a first attempt may arrive after its retry. So each request leaves a
-//! *mark*: the receipt of a write whose condition is false.
+//! *mark*: the receipt of a write whose condition is false. A retry leaves one only if it may succeed,
+//! since the first attempt of a call whose outcome is unknown may still take effect.
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use http::{Request, Version};
 use keelhaul_client::{Condition, Key};
 use md5::{Digest, Md5};
 use s3s::{S3Error, S3Result, s3_error};
+use time::{Duration, OffsetDateTime};
 
 use crate::agent::is_direct;
-use crate::headers;
 use crate::receipts::Receipts;
+use crate::signed::{self, MAX_SKEW};
 
-/// Stands for the connection that brought a request. libcurl's two sendings never have the same.
+/// How far a client's clock may go back between a first attempt and its retry. For as long after a
+/// retry, and to the end of that minute, new calls with its id are ambiguous.
+const CLOCK_SLACK: Duration = Duration::MINUTE;
+
+/// The kind of connection that brought a request. libcurl's two sendings never have the same: it
+/// sends again only what it sent on a used connection, and does that on a fresh one.
 #[derive(Clone, Copy)]
 pub(crate) struct Carrier(u64);
 
 impl Carrier {
     /// Any that has brought no earlier request.
     pub(crate) const FRESH: Self = Self(0);
+    pub(crate) const USED: Self = Self(1);
 
-    pub(crate) fn unique() -> Self {
+    /// For a request whose client's connection is hidden by a proxy.
+    fn unique() -> Self {
         Self(rand::random())
     }
 
@@ -42,7 +52,10 @@ impl Carrier {
 pub(crate) struct SharedId {
     /// Of the id, and of all that the request's head asks for.
     digest: [u8; 16],
-    signed_at: String,
+    /// By the client's clock, if its headers say.
+    signed_at: Option<OffsetDateTime>,
+    /// Its SDK does not call it a first attempt.
+    is_retry: bool,
     carrier: Carrier,
 }
 
@@ -58,7 +71,7 @@ pub(crate) enum Standing {
 }
 
 impl SharedId {
-    pub(crate) fn of<B>(request: &Request<B>, call: &str) -> Self {
+    pub(crate) fn of<B>(request: &Request<B>, call: &str, is_retry: bool) -> Self {
         let (headers, query) = (request.headers(), request.uri().query().unwrap_or_default());
         let asks = |name: &str| {
             ["content-md5", "content-type", "x-amz-"].iter().any(|it| name.starts_with(it))
@@ -73,7 +86,8 @@ impl SharedId {
         let carrier = request.extensions().get().copied().filter(|_| is_own);
         Self {
             digest: digest.chain_update(lines.join(&b'\n')).finalize().into(),
-            signed_at: headers::text(headers, "x-amz-date").unwrap_or_default(),
+            signed_at: signed::date(headers),
+            is_retry,
             carrier: carrier.unwrap_or_else(Carrier::unique),
         }
     }
@@ -83,24 +97,16 @@ impl SharedId {
     }
 
     /// Leaves this request's mark. `key` is the one that its write has if it is the first.
-    pub(crate) async fn standing(
-        &self,
-        receipts: Receipts<'_>,
-        key: Key,
-        is_retry: bool,
-    ) -> S3Result<Standing> {
-        let mark = |name: &str| {
-            Key::new([&self.digest, &Md5::digest(name)[..]].concat()).passing().unused()
-        };
+    pub(crate) async fn standing(&self, receipts: Receipts<'_>, key: Key) -> S3Result<Standing> {
         // This comes first. Whichever request has used the key has then left its mark already.
         let is_used = receipts.has(key).await?;
-        let may_be_repeat = if is_retry {
-            receipts.differs(mark("retry"), Carrier::FRESH.condition()).await?;
-            true
-        } else {
-            receipts.differs(mark(&self.signed_at), self.carrier.condition()).await?
-                || is_used && receipts.has(mark("retry")).await?
-        };
+        if !is_used {
+            self.mark_retry(receipts).await?;
+        }
+        let second = self.signed_at.map(OffsetDateTime::unix_timestamp).unwrap_or_default();
+        let may_be_repeat = self.is_retry
+            || receipts.differs(self.mark(&second.to_string()), self.carrier.condition()).await?
+            || is_used && self.may_follow_its_retry(receipts).await?;
         Ok(match (is_used, may_be_repeat) {
             (false, _) => Standing::First { may_be_repeat },
             (true, false) => Standing::NewCall,
@@ -109,13 +115,8 @@ impl SharedId {
     }
 
     /// For a write that is to have no key. This uses `key` up in its place, and fails if it is ambiguous.
-    pub(crate) async fn claim(
-        &self,
-        receipts: Receipts<'_>,
-        key: Key,
-        is_retry: bool,
-    ) -> S3Result<()> {
-        let standing = || self.standing(receipts, key.clone(), is_retry);
+    pub(crate) async fn claim(&self, receipts: Receipts<'_>, key: Key) -> S3Result<()> {
+        let standing = || self.standing(receipts, key.clone());
         let may_go_on = match standing().await? {
             Standing::First { .. } => {
                 !receipts.differs(key.clone().unused(), Carrier::unique().condition()).await?
@@ -125,6 +126,42 @@ impl SharedId {
         };
         may_go_on.then_some(()).ok_or_else(ambiguous)
     }
+
+    /// If this is a retry, sees that its first attempt will not pass for a new call.
+    pub(crate) async fn mark_retry(&self, receipts: Receipts<'_>) -> S3Result<()> {
+        if self.is_retry {
+            let dated = self.signed_at.map(|it| self.retry_in(minute_of(it)));
+            for mark in dated.into_iter().chain([self.mark("retry")]) {
+                receipts.differs(mark, Carrier::FRESH.condition()).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a retry has left its mark, and was not clearly signed before this first attempt.
+    async fn may_follow_its_retry(&self, receipts: Receipts<'_>) -> S3Result<bool> {
+        let has_any = receipts.has(self.mark("retry")).await?;
+        // A date that is further off has not been checked, and could ask for any number of lookups.
+        let now = OffsetDateTime::now_utc();
+        let Some(signed_at) = self.signed_at.filter(|it| has_any && (now - *it).abs() <= MAX_SKEW)
+        else {
+            return Ok(has_any);
+        };
+        let minutes = minute_of(signed_at - CLOCK_SLACK)..=minute_of(now + MAX_SKEW + CLOCK_SLACK);
+        Ok(try_join_all(minutes.map(|it| receipts.has(self.retry_in(it)))).await?.contains(&true))
+    }
+
+    fn retry_in(&self, minute: i64) -> Key {
+        self.mark(&format!("retry {minute}"))
+    }
+
+    fn mark(&self, name: &str) -> Key {
+        Key::new([&self.digest, &Md5::digest(name)[..]].concat()).passing().unused()
+    }
+}
+
+fn minute_of(time: OffsetDateTime) -> i64 {
+    time.unix_timestamp() / 60
 }
 
 pub(crate) fn ambiguous() -> S3Error {

@@ -16,7 +16,7 @@ use crate::presign::MAX_PRESIGN_TIME;
 use crate::query::parameters;
 
 /// How far a client's clock may be from the front's.
-const MAX_SKEW: Duration = Duration::minutes(15);
+pub(crate) const MAX_SKEW: Duration = Duration::minutes(15);
 
 /// In version 4's header, the names of the signed headers follow this.
 const LIST: &str = "SignedHeaders=";

@@ -27,8 +27,8 @@ pub(super) struct Caller {
     pub(super) sender: Arc<Sender>,
     /// If not, it has the account's rights only as far as a URL or a bucket's settings lend them.
     pub(super) is_signed: bool,
-    /// Its key's result may be another call's: see [`crate::shared_id`].
-    is_ambiguous: bool,
+    /// The verb, bucket and name of its write, if its key's result may be another call's: see [`crate::shared_id`].
+    ambiguous_write: Option<Box<(Verb, String, String)>>,
 }
 
 impl Caller {
@@ -56,7 +56,7 @@ impl Caller {
     ) -> S3Result<Self> {
         let proxied = sender.proxied(&account, attempt.call(&account.key.access_key));
         let client = Arc::new(account.lease(proxied)?);
-        Ok(Self { client, account, attempt, sender, is_signed, is_ambiguous: false })
+        Ok(Self { client, account, attempt, sender, is_signed, ambiguous_write: None })
     }
 
     /// The same for a write of one name, with its `key` if it has a shared id that may be its own.
@@ -73,15 +73,17 @@ impl Caller {
         let Some((shared, key)) = shared.zip(key(&adopted)) else { return Ok(self.clone()) };
         let receipts = Receipts { client: &self.client, at, verb };
         if is_conditional {
-            Box::pin(shared.claim(receipts, key, adopted.may_be_repeat)).await?;
+            Box::pin(shared.claim(receipts, key)).await?;
             return Ok(self.clone());
         }
-        let standing = Box::pin(shared.standing(receipts, key, adopted.may_be_repeat)).await?;
+        let standing = Box::pin(shared.standing(receipts, key)).await?;
         let mut attempt =
             if standing == Standing::NewCall { self.attempt.clone() } else { adopted };
         attempt.may_be_repeat =
             matches!(standing, Standing::Ambiguous | Standing::First { may_be_repeat: true });
-        Ok(Self { attempt, is_ambiguous: standing == Standing::Ambiguous, ..self.clone() })
+        let ambiguous_write =
+            (standing == Standing::Ambiguous).then(|| Box::new((verb, at.0.into(), at.1.into())));
+        Ok(Self { attempt, ambiguous_write, ..self.clone() })
     }
 
     /// A write's `result`. If that may be another call's, it is what `find` shows to be so already.
@@ -90,7 +92,14 @@ impl Caller {
         result: S3Result<T>,
         find: impl FnOnce() -> F,
     ) -> S3Result<T> {
-        if self.is_ambiguous { Box::pin(find()).await.ok_or_else(ambiguous) } else { result }
+        let Some((shared, write)) = self.attempt.shared.as_ref().zip(self.ambiguous_write.as_ref())
+        else {
+            return result;
+        };
+        let found = Box::pin(find()).await.ok_or_else(ambiguous)?;
+        let (verb, bucket, name) = &**write;
+        let receipts = Receipts { client: &self.client, at: (bucket, name), verb: *verb };
+        Box::pin(shared.mark_retry(receipts)).await.map(|()| found)
     }
 
     /// For after a read, which may have been delayed until its bucket had become private.
