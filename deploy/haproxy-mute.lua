@@ -1,5 +1,5 @@
 -- The service `lua.mute`, which passes a client's chunked requests on one at a time, and discards
--- their answers. haproxy.cfg says what it is for.
+-- their answers, up to the first refusal. haproxy.cfg says what it is for.
 
 -- Says whether the request was whole.
 local function copy_request(client, server, line)
@@ -18,6 +18,9 @@ local function copy_request(client, server, line)
     return true
 end
 
+-- Only those that later puts would meet too: no right, no bucket, and no room.
+local REFUSALS = { ["403"] = true, ["404"] = true, ["507"] = true }
+
 core.register_service("mute", "tcp", function(client)
     local is_whole = true
     while is_whole do
@@ -27,7 +30,8 @@ core.register_service("mute", "tcp", function(client)
         server:settimeout(660)
         server:connect(client:get_var("txn.http"))
         is_whole = copy_request(client, server, line)
-        if is_whole then server:receive("*a") end
+        local answer = is_whole and server:receive("*a")
         server:close()
+        if answer and REFUSALS[answer:match("^HTTP/1%.1 (%d+)")] then return client:send(answer) end
     end
 end)

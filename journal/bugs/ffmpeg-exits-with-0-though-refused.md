@@ -16,9 +16,22 @@
 
 **Why the rest has no fix.** The third row: ffmpeg succeeds while the server does nothing at all. Nothing that a server does later can change that.
 
+**Behind HAProxy** the front's reset does not reach ffmpeg, and an independent test saw an encoder with a revoked URL go on to its end. The script now ends a kept connection at a 403, 404 or 507.
+That stops DASH. For HLS, ffmpeg fails only if the very first write of a request does, which takes a reset. These were tried on HAProxy 2.6, with a URL that was revoked:
+
+| At a refusal | DASH | HLS |
+|---|---|---|
+| The script returns | Runs on | Runs on |
+| `tcp-response content reject`, which is kept | Exits with 1 | Warns at each segment, and runs on |
+| `silent-drop`, or an error in the script | Exits with 1 | Runs on |
+| `reject`, with [`option nolinger`](../patches/haproxy-resets.patch) | Exits with 1 | Exits with 1 |
+
+The last can only be set for all of a frontend's connections. A download whose client has closed its sending side then loses its end, in two tries of two, so it was not kept.
+
 **Cost.** An encoder on a kept connection ends at a refusal, and not 10 s later.
 
 **Tests.** `test_ffmpeg_fails_if_it_goes_on_writing_after_a_refusal_or_has_waited_for_that` in `testing/interop/test_prefix_urls.py`, and
-`testing/known-bugs/s3/ffmpeg-exits-before-it-is-refused.py`, which is expected to fail.
+`test_behind_haproxy_an_encoder_of_dash_fails_once_its_puts_are_refused` in `test_restarts.py`. `ffmpeg-exits-before-it-is-refused.py` and `hls-encoder-behind-haproxy-runs-on.py`
+in `testing/known-bugs/s3` are expected to fail.
 
 **Topic:** In gateways and the S3 front.

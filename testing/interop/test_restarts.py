@@ -124,16 +124,10 @@ class Restarts(PrefixCase):
     def test_p1_haproxy_passes_on_the_puts_of_an_encoder_that_has_exited(self):
         port, metrics = free_port(), free_port()
         self.use_front("--metrics", f"127.0.0.1:{metrics}")
-        settings = {"LISTEN": f"127.0.0.1:{port}", "PATH": os.environ["PATH"] + ":/usr/sbin"}
         # The checks go to a front that is never paused.
         paused = Front()
         self.addCleanup(paused.stop)
-        address = urllib.parse.urlsplit(paused.endpoint).netloc
-        for n in range(2):
-            settings |= {f"FRONT_{n}": address, f"METRICS_PORT_{n}": str(metrics)}
-        ready = f"http://127.0.0.1:{metrics}/readyz"
-        self.wait_until("it is ready", lambda: fetch("GET", ready)[0] == 200)
-        self.start_haproxy(port, settings)
+        self.start_haproxy_for(paused, port, metrics)
         url = self.prefix_url("", "PUT", f"--endpoint=http://127.0.0.1:{port}")
         film = "-f lavfi -i testsrc=size=160x120:rate=10:duration=3 -c:v libx264 -g 5"
         kept = {name: it for name, it in ENCODERS.items() if name.endswith("-kept")}
@@ -158,6 +152,30 @@ class Restarts(PrefixCase):
                         encoder.sendall(piece)
             if number % 10 == 9:
                 self.wait_until("all are saved", lambda: self.names("raw/") == sorted(names))
+
+    @needs_ffmpeg
+    def test_behind_haproxy_an_encoder_of_dash_fails_once_its_puts_are_refused(self):
+        port, metrics = free_port(), free_port()
+        self.use_front("--metrics", f"127.0.0.1:{metrics}")
+        self.start_haproxy_for(self.front, port, metrics)
+        camera = "-re -f lavfi -i testsrc=size=160x120:rate=10 -c:v libx264 -tune zerolatency -g 5"
+        options, target, _ = ENCODERS["dash-kept"]
+        url = self.prefix_url("", "PUT", f"--endpoint=http://127.0.0.1:{port}")
+        command = f"ffmpeg -nostdin -v quiet {camera} {options} -method PUT {url}{target}"
+        encoder = self.spawn(*command.split())
+        self.wait_until("it has begun", lambda: len(self.names()) > 2)
+        self.assertIsNone(encoder.poll())
+        self.tool("keelhaul", "presign", "--revoke", url)
+        self.assertNotEqual(encoder.wait(TIMEOUT_S), 0)
+
+    def start_haproxy_for(self, front, port, metrics):
+        settings = {"LISTEN": f"127.0.0.1:{port}", "PATH": os.environ["PATH"] + ":/usr/sbin"}
+        address = urllib.parse.urlsplit(front.endpoint).netloc
+        for n in range(2):
+            settings |= {f"FRONT_{n}": address, f"METRICS_PORT_{n}": str(metrics)}
+        ready = f"http://127.0.0.1:{metrics}/readyz"
+        self.wait_until("it is ready", lambda: fetch("GET", ready)[0] == 200)
+        self.start_haproxy(port, settings)
 
     def start_haproxy(self, port, settings):
         self.spawn("haproxy", "-db", "-q", "-f", ROOT / "deploy/haproxy.cfg", env=settings)
