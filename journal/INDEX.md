@@ -283,7 +283,8 @@
 - [A follow was told that its upload was not saved, and it was](bugs/follow-is-aborted-though-its-upload-is-saved.md).
 - [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
-- [Forked pyarrow jobs get 500 with no fault (open)](bugs/forked-jobs-of-the-sdk-for-cpp-get-500.md).
+- [A forked pyarrow job's move was given another job's copy, and lost its file](bugs/forked-job-gets-another-jobs-copy.md).
+- [Forked pyarrow jobs got 500 with no fault (open behind a proxy)](bugs/forked-jobs-of-the-sdk-for-cpp-get-500.md).
 - [A forked worker's S3 write was answered from another's receipt](bugs/forked-workers-share-invocation-ids.md).
 - [The front asked for memory after a write, and one key could hold every connection](bugs/front-asks-for-more-after-admission.md).
 - [A front's gauge showed more connections than its limit](bugs/front-counts-a-connection-too-many.md).
@@ -325,6 +326,7 @@
 - [The repeat of a private put was saved in a public bucket](bugs/private-put-is-saved-as-public.md).
 - [A PUT whose outcome was unknown replaced the next one through its URL](bugs/put-in-doubt-replaces-a-later-one.md).
 - [A queue of status calls took over a minute](bugs/queued-status-calls-take-minutes.md).
+- [At a quota, the retry of a saved write by AWS's SDK for C++ got 403](bugs/quota-refuses-the-marks-of-the-sdk-for-cpp.md).
 - [AWS's SDKs for Java, JavaScript and Go were answered wrongly](bugs/real-s3-clients-misread-the-front.md).
 - [An S3 request that was refused had taken effect](bugs/refused-request-takes-effect.md).
 - [Refused S3 requests were logged as `ok`](bugs/refused-s3-request-is-logged-as-ok.md).
@@ -335,8 +337,11 @@
 - [A resting live upload failed in an outage of storage](bugs/resting-live-upload-dies-in-a-storage-outage.md).
 - [Thousands of resting live uploads delayed another's flush](bugs/resting-live-uploads-delay-a-flush.md).
 - [An SDK's retry of a change of settings undid a newer change](bugs/retried-change-of-settings-is-applied-again.md).
+- [A retried delete of the version `null` lacked `x-amz-delete-marker`](bugs/retried-delete-of-null-does-not-name-the-marker.md).
 - [After a large put was damaged, its retry with the same key was refused](bugs/retry-after-bad-digest-refused.md).
+- [A retry by AWS's SDK for C++ made a deleted bucket again, or published a private one](bugs/retry-of-the-sdk-for-cpp-changes-a-bucket-again.md).
 - [A retry by AWS's SDK for C++ was applied again](bugs/retry-of-the-sdk-for-cpp-is-applied-again.md).
+- [An SDK's retry got 500 for a missing bucket](bugs/retry-to-a-missing-bucket-gets-500.md).
 - [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
 - [A revoked URL went on feeding followers, and following](bugs/revoked-url-stays-live.md).

@@ -27,7 +27,12 @@ The libraries' keys know when their calls began, and still work once the bucket 
 Each refusal is a row in the root for that day. If a bucket is made within a day of a refusal for its name, each keyed or SDK's write to it reads the root until that
 day is over. A request that is held up for longer than a day counts as new; only a presigned one is still accepted then.
 
-**What is left.** A repeat still gets 500 if it changes settings, names the version `null`, or removes a version on a condition.
+**Why the resend is not accepted again,** as it was at `195dfb0a`. We looked once more, by reasoning alone. The two runs differ only in the date of the signature, so whatever accepts the resend
+goes by that. To give it to O-74 as the start of the call would let the held request through if the client's clock is ahead of the front's, which it may be by 15 minutes. To compare it with the refused
+request's date fails for a job that has moved to another machine, and a presigned URL has no date of its own. Either brings back a write that takes effect after a certain failure, which is worse than a refusal.
+P3.d and O-17 now name the exception.
+
+**What is left.** A repeat still gets 500, which is never false, if it removes a version on a condition. [Other such cases were mended](retry-to-a-missing-bucket-gets-500.md).
 
 **Tests.** `test_p2_e_a_missing_bucket_is_the_result_of_every_attempt` in `testing/interop/test_sdk_retries.py`, and
 `test_p2_e_no_4xx_is_given_while_an_earlier_request_could_take_effect` in `test_repeats.py`.

@@ -16,6 +16,10 @@ boto3 does not say in its first attempt whether it will retry, so with retries o
 client](real-s3-clients-misread-the-front.md) return wrong bytes, and do not restart Go's timeout. Silence would fail every copy that
 outlasts a client's patience. The SDKs' model has the id only in a header.
 
+So for a client that takes no interim answer, the head must leave before the commit, and only a number that was reserved could be in it. A version's id is its number, and a name's numbers rise in the order of
+their commits (P4.c). A put that commits during the copy would need a lower number than the reserved one, and any count of them may come. The copy would thus have to fail for each such put, or hold them all up, or ids would
+have to be stored apart from numbers. That is a change of the catalog's format, and was not tried: this argument shows only that the front cannot mend it.
+
 **Cost.** One read of the bucket's settings for each 10 s of such a copy.
 
 **Test.** `test_a_long_copy_outlasts_its_clients_patience_and_ends_with_its_outcome` in `testing/interop/test_passing_time.py`.

@@ -16,7 +16,7 @@ The SDK's retry of that left a mark, which made all later calls ambiguous for a 
 
 All nine jobs now succeed.
 
-**Cost.** After a retry, a later call with its id takes about 18 more lookups. A first attempt that arrives after its retry is applied again if its client's clock went back by over a minute between them.
+**Cost.** After a retry, a later call with its id takes about 20 more lookups. A first attempt that arrives after its retry is applied again if its client's clock went back by over a minute between them.
 A proxy that pools its connections and adds no header now hides more resends: those that it brings on another used connection, as well as on the same.
 
 **Why the rest has no fix.** Behind a proxy, one run has two workers that sign the same request in one second, with another's write between them. In the other run, one worker's answer is lost, and

@@ -19,8 +19,9 @@ A conditional write gets no key, or two workers that raced for a lock could both
 **Cost.** Each put, copy, tagging or delete by that SDK takes one more lookup and one more commit, which an access log shows as refused writes. Parts take none.
 Its retry after a newer write gets 500, and not its first answer. So could [a forked worker, with no fault](forked-jobs-of-the-sdk-for-cpp-get-500.md).
 
-**What is left.** Receipts are kept under a name in a bucket. So a bucket's creation leaves none, and nor does a change by a token that may neither write nor delete. A proxy that does not
-show itself hides which connections are new.
+**What is left, and why it has no fix.** A proxy that adds no header can bring libcurl's two sendings on two fresh connections, or on used ones. The front then gets the same bytes, on the same kind of
+connections, as from two forked workers with no proxy and no fault. Their writes must both be applied, so the resend is too. To refuse both was the rule for used connections, and
+[broke such workers](forked-jobs-of-the-sdk-for-cpp-get-500.md). [A bucket's creation and a narrow token](retry-of-the-sdk-for-cpp-changes-a-bucket-again.md) were mended later.
 
 **Tests.** `testing/interop/test_shared_ids.py`.
 

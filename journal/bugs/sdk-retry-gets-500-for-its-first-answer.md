@@ -10,7 +10,7 @@ Each attempt at a copy or a tagging looks for `null` anew, so a retry could be a
 **Fix.** `CreateBucket` carries the lock and the ACL, and the root stores them with the bucket and its receipt. The keeper puts them in force if the gateway cannot.
 A retry of a copy, a part's copy or a tagging that is refused asks what its key has saved (O-109), and answers with that.
 
-**What is left.** Such a retry of a part's copy does not name its source's version, nor does that of a delete of `null` say that it was a marker.
+**What is left.** Such a retry of a part's copy does not name its source's version.
 
 **Cost.** Two fields in the protocol, which an older gateway ignores, so fronts are upgraded last. A refused retry makes one more request.
 

@@ -12,7 +12,7 @@ scopes keys was the name of the access key, which for the default pair comes fro
 `amz-sdk-request` tells a first attempt, whose errors stay definite. Every want of rights in a possible repeat is an
 unknown outcome. Derived pairs have one label, and an `Idempotency-Key` is first looked for under the old one.
 
-**What is left.** Some clients do not mark their retries. A listener that dropped three attempts
+**What is left, and why it has no fix.** Some clients do not mark their retries. A listener that dropped three attempts
 at one put saw these marks:
 
 | Client | `amz-sdk-invocation-id` | `amz-sdk-request` |

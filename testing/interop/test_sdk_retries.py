@@ -96,6 +96,18 @@ class SdkRetries(RawCase):
                 Bucket=self.bucket, VersioningConfiguration={"Status": status}
             )
 
+    def test_p3_a_a_retried_delete_of_null_says_whether_that_was_a_marker(self):
+        def delete_null():
+            answer = self.retried(self.sdk.delete_object, "a", meanwhile, Key="a", VersionId="null")
+            return answer.get("DeleteMarker")
+
+        self.set_versioning("Enabled", "Suspended")
+        for meanwhile in None, lambda: None:
+            self.s3.delete_object(**self.at("a"))
+            self.assertTrue(delete_null())
+            self.put("a")
+            self.assertIsNone(delete_null())
+
     def test_p1_a_late_first_attempt_deletes_nothing_once_its_retry_has_been_answered(self):
         self.set_versioning("Enabled", "Suspended")
         by_size = {"x-amz-if-match-size": "5"}
@@ -176,9 +188,6 @@ class SdkRetries(RawCase):
                         self.assert_error(answer, 404, "NoSuchBucket")
 
         assert_refused(2)
-        # A change of settings has no key that could keep its refusal.
-        for number, status in (1, 404), (2, 500):
-            self.assertEqual(self.signed("DELETE", "?cors", b"", attempt(number, "c"))[0], status)
         encrypted = attempt(2, "e") | {"x-amz-server-side-encryption": "AES256"}
         self.assert_error(self.signed("PUT", "/a", b"x", encrypted), 404, "NoSuchBucket")
         self.s3.create_bucket(Bucket=self.bucket, ACL="public-read")
@@ -186,6 +195,43 @@ class SdkRetries(RawCase):
         assert_refused(1)
         self.assertEqual(self.names(), ["a"])
         self.assert_holds("a", b"newer")
+
+    def test_p2_e_so_it_is_of_a_change_of_settings_and_of_a_write_that_names_null(self):
+        other, self.bucket = self.bucket, self.bucket + "-later"
+        versioning = b"<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
+        null = {"x-amz-copy-source": f"{self.bucket}/a?versionId=null"}
+        requests = [
+            (self.bucket, "DELETE", "?cors", b"", {}),
+            (self.bucket, "DELETE", "?lifecycle", b"", {}),
+            (self.bucket, "PUT", "?acl", b"", {"x-amz-acl": "public-read"}),
+            (self.bucket, "PUT", "?versioning", versioning, {}),
+            (self.bucket, "DELETE", "/a?tagging&versionId=null", b"", {}),
+            (self.bucket, "DELETE", "/a?versionId=null", b"", {}),
+            (other, "PUT", "/copy", b"", null),
+            (self.bucket, "PUT", "/copy", b"", null),
+        ]
+
+        def answers(number):
+            for call, (self.bucket, *request, headers) in enumerate(requests):
+                yield self.signed(*request, headers | attempt(number, str(call)))
+
+        for number in 2, 3:
+            for answer in answers(number):
+                self.assert_error(answer, 404, "NoSuchBucket")
+        self.s3.create_bucket(Bucket=self.bucket)
+        self.s3.put_object(**self.at("a"), Body=b"newer", Tagging="k=v")
+        for answer in answers(1):
+            self.assertGreaterEqual(answer[0], 400)
+        self.assertEqual(self.names(), ["a"])
+        self.assertNotIn("Contents", self.s3.list_objects_v2(Bucket=other))
+        self.assertIn(b"<Tag>", self.signed("GET", "/a?tagging")[1])
+        self.assertNotIn(b"AllUsers", self.signed("GET", "?acl")[1])
+        self.assertNotIn(b"Enabled", self.signed("GET", "?versioning")[1])
+
+    def test_p2_e_a_retry_is_not_called_a_failure_if_it_has_changed_a_bucket_that_is_gone(self):
+        self.assertEqual(self.signed("DELETE", "?cors", b"", attempt(1, "call"))[0], 204)
+        self.s3.delete_bucket(Bucket=self.bucket)
+        self.assertEqual(self.signed("DELETE", "?cors", b"", attempt(2, "call"))[0], 500)
 
     def test_only_a_retry_is_told_that_a_refusal_leaves_its_outcome_unknown(self):
         self.front = self.front_with_grants("read:*")

@@ -4,10 +4,11 @@ import datetime
 import http.client
 import time
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from unittest import mock
 
-from .harness import RawCase, fetch
+from .harness import MIB, TIMEOUT_S, RawCase, fetch, noise
 
 
 class SharedIds(RawCase):
@@ -108,6 +109,74 @@ class SharedIds(RawCase):
         for write in publish, delete:
             self.assertFalse(self.succeeds(self.request(write, 2)))
         self.assertEqual(len(self.s3.get_bucket_acl(Bucket=self.bucket)["Grants"]), 1)
+
+    def test_p3_a_nor_does_one_by_a_token_that_may_only_manage_and_read(self):
+        self.put("a", b"kept")
+        self.front = self.front_with_grants("manage,read,list:*")
+        publish = "PUT", "?acl", b"", {"x-amz-acl": "public-read"}
+        for _ in range(2):
+            self.assertTrue(self.succeeds(self.request(publish, 1)))
+            self.assertIn(b"AllUsers", self.signed("GET", "?acl")[1])
+            self.s3.put_bucket_acl(Bucket=self.bucket, ACL="private")
+        self.assertFalse(self.succeeds(self.request(publish, 2)))
+        self.assertNotIn(b"AllUsers", self.signed("GET", "?acl")[1])
+        etag = self.s3.head_object(**self.at("a"))["ETag"]
+        for condition in {}, {"If-Match": etag}:
+            self.assert_error(self.signed("DELETE", "/a", b"", condition), 403, "AccessDenied")
+
+    def test_p3_a_no_repeat_makes_a_deleted_bucket_again(self):
+        create, name = ("PUT", "", b"", {}), self.bucket
+        for case, (first, again) in enumerate([(1, 2), (2, 1), (1, None)]):
+            self.bucket = f"{name}-{case}"
+            request = self.request(create, first)
+            self.send_on(self.used_connection(), request)
+            self.s3.delete_bucket(Bucket=self.bucket)
+            late = self.request(create, again, minute=0) if again else request
+            self.assertFalse(self.succeeds(late))
+            self.assertEqual(self.signed("HEAD", "")[0], 404)
+
+    def test_p1_another_worker_makes_it_again_and_its_resend_does_not(self):
+        self.bucket += "-forked"
+        create = "PUT", "", b"", {}
+        for minute in range(2):
+            request = self.request(create, 1, minute)
+            self.send_on(self.used_connection(), request)
+            self.assertEqual(fetch(*self.request(create, 1, minute + 2))[0], 409)
+            self.s3.delete_bucket(Bucket=self.bucket)
+            self.assertFalse(self.succeeds(request))
+            self.assertEqual(self.signed("HEAD", "")[0], 404)
+
+    def test_p1_a_copy_is_not_given_the_result_of_another_that_read_an_older_source(self):
+        self.put("source", noise(48 * MIB))
+        old = self.at("source")
+        with ThreadPoolExecutor(1) as threads:
+            for turn in range(6):
+                self.s3.copy_object(**self.at("tmp"), CopySource=old)
+                copy = "PUT", f"/out{turn}", b"", {"x-amz-copy-source": f"{self.bucket}/tmp"}
+                upload = self.at("tmp") | {"UploadId": self.begin_upload("tmp")}
+                etag = self.s3.upload_part(**upload, PartNumber=1, Body=noise(80 * MIB, 1))["ETag"]
+                earlier = threads.submit(fetch, *self.request(copy, 1))
+                time.sleep(0.02 * turn)
+                parts = {"Parts": [{"PartNumber": 1, "ETag": etag}]}
+                new = self.s3.complete_multipart_upload(**upload, MultipartUpload=parts)["ETag"]
+                self.assertIn(new.strip('"').encode(), fetch(*self.request(copy, 1))[1])
+                self.assertEqual(earlier.result()[0], 200)
+
+    def begin_upload(self, name):
+        return self.s3.create_multipart_upload(**self.at(name))["UploadId"]
+
+    def test_o_141_a_quota_refuses_neither_the_retry_of_a_saved_write_nor_a_change_of_tags(self):
+        put, tag = ("PUT", "/a", b"first", {}), ("DELETE", "/a?tagging", b"", {})
+        self.assertTrue(self.succeeds(self.request(put, 1)))
+        self.tool("keelhaul", "admin", "quota", "default", "--bucket", self.bucket, "--objects=1")
+        refusals, deadline = 0, time.monotonic() + TIMEOUT_S
+        # In a row, so that each gateway knows.
+        while refusals < 20:
+            self.assertLess(time.monotonic(), deadline)
+            refusals = refusals + 1 if self.signed("PUT", "/b", b"")[0] == 403 else 0
+            time.sleep(0.05)
+        for write, attempt in (put, 2), (tag, 1), (tag, 2):
+            self.assertTrue(self.succeeds(self.request(write, attempt)))
 
     def test_p1_the_same_call_by_another_worker_is_applied(self):
         inherited = self.used_connection()

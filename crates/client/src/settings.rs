@@ -121,7 +121,8 @@ impl Client {
         let of = |change| ConfigureBucket { change: Some(change), ..ConfigureBucket::default() };
         let call = self.proxied.as_ref().and_then(|it| it.next_call());
         let round = || async {
-            let settings = self.bucket_settings(bucket).await?;
+            let read = ConfigureBucket { bucket: bucket.to_owned(), call, ..Default::default() };
+            let settings = self.configure(read).await?;
             let (bucket, revision) = (bucket.to_owned(), Some(settings.revision));
             let mut together = Vec::from_iter(changes(settings)?.into_iter().map(of));
             let request = match together.len() {

@@ -3,6 +3,8 @@
 use bytes::Bytes;
 use keelhaul_catalog::WriteRequest;
 use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
+use keelhaul_model::limits::{NO_VERSION, SETTINGS_NAME};
+use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{
     CreateBucket, Delete, DeleteBucket, Head, List, ListBuckets, Probe, Probed,
 };
@@ -39,8 +41,9 @@ pub(crate) async fn probe(call: Call<'_>, probe: Probe) -> Answer {
 
 /// What a write with the probe's key has saved (O-109).
 async fn recall(call: Call<'_>, probe: Probe) -> Answer {
+    let bucket = |verb| call.session.object(verb, &probe.bucket, &probe.name);
     let request = WriteRequest {
-        bucket: call.session.object(Verb::Write, &probe.bucket, &probe.name)?,
+        bucket: bucket(Verb::Delete).or_else(|_| bucket(Verb::Write))?,
         name: &probe.name,
         key: call.key(probe.key.as_ref())?,
         condition: None,
@@ -55,7 +58,14 @@ async fn recall(call: Call<'_>, probe: Probe) -> Answer {
 }
 
 pub(crate) async fn delete(call: Call<'_>, delete: Delete) -> Answer {
-    let bucket = call.session.object(Verb::Delete, &delete.bucket, &delete.name)?;
+    let bucket = |verb| call.session.object(verb, &delete.bucket, &delete.name);
+    let bucket = bucket(Verb::Delete).or_else(|refusal| {
+        // No version is that high, so this can only leave a receipt (O-43).
+        let test = delete.condition.and_then(|it| it.test);
+        let only_leaves_receipt =
+            delete.name == SETTINGS_NAME && matches!(test, Some(Test::Version(NO_VERSION..)));
+        bucket(Verb::Manage).ok().filter(|_| only_leaves_receipt).ok_or(refusal)
+    })?;
     let key = call.key(delete.key.as_ref())?;
     let Delete { ref name, condition, always_mark, .. } = delete;
     Ok(encode(

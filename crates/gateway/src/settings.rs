@@ -12,7 +12,7 @@ use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
 use keelhaul_model::object::configure_bucket::{Change, Document};
 use keelhaul_model::object::{
-    BucketSettings, ConfigureBucket, CreateBucket, LifecycleRule, Versioning,
+    BucketSettings, ConfigureBucket, CreateBucket, IdempotencyKey, LifecycleRule, Versioning,
 };
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Verb;
@@ -61,6 +61,9 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         call.session.bucket(Verb::Manage, bucket.name, "")?;
         catalog.buckets().fence_expiry(bucket).await?;
     }
+    if let Some(id) = request.call.filter(|_| changes.is_empty()) {
+        Box::pin(check_call(call, bucket, id)).await?;
+    }
     if let Some(since) = request.standing_since.filter(|_| changes.is_empty()) {
         return crate::standing::of(call, bucket, &since, request.of_every_shard).await;
     } else if changes.is_empty() {
@@ -101,6 +104,24 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         send_settings(call, catalog, bucket).await
     };
     rest.await.map_err(policy::after_commit)
+}
+
+/// Fails if any attempt at the change that `id` names has found no bucket, as this one may (O-125).
+async fn check_call(call: Call<'_>, bucket: BucketName<'_>, id: u64) -> Result<(), Error> {
+    let (id, catalog) = (id.to_be_bytes().into(), call.catalog());
+    let key =
+        call.session.key(&IdempotencyKey { id, keeps_refusal: true, ..Default::default() })?;
+    let buckets = catalog.buckets();
+    // In this order, since a refusal can be kept only until the bucket is made.
+    let found_nothing = match buckets.settings(bucket).await {
+        Err(keelhaul_catalog::Error::BucketNotFound) => {
+            buckets.refuse_change(bucket, key).await.unwrap_or(false)
+        }
+        Err(error) => return Err(error.into()),
+        Ok(_) if buckets.has_refused_change(bucket, key).await? => false,
+        Ok(_) => return Ok(()),
+    };
+    Err(Error { found_nothing, ..ErrorKind::BucketNotFound.into() })
 }
 
 /// The settings that a bucket is to be made with, if any. They take the rights that their change would.

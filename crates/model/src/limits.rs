@@ -66,6 +66,12 @@ pub const MAX_ROSTER_BYTES: usize = 1 << 20;
 /// for good, so more lets a tenant take more room that no delete frees.
 pub const MAX_BUCKET_NAMES: u64 = 100_000;
 
+/// No object has this version, or a higher one.
+pub const NO_VERSION: u64 = 1 << 63;
+
+/// The name under which whoever manages a bucket may leave receipts (O-43).
+pub const SETTINGS_NAME: &str = "?settings";
+
 /// No bucket has this generation, so a write whose key is bound to it only asks for the true one (O-72).
 pub const FIRST_QUESTION: u64 = u64::MAX;
 /// The same, for a call that could not go on by the first answer, which may be from a cache (O-74).

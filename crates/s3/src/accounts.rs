@@ -202,16 +202,13 @@ impl Account {
         self
     }
 
-    /// Fails if a change of `bucket` has a shared id, and may be a repeat. Its marks are under a name
-    /// in that bucket, so this cannot tell for a token that may neither delete nor write there.
+    /// Fails if a change of `bucket` has a shared id, and may be a repeat.
     pub(crate) async fn claim_change(&self, attempt: &Attempt, bucket: &str) -> S3Result<()> {
-        let at = (bucket, "?settings");
-        let is_granted = |verb: &Verb| self.require(&[*verb], bucket, at.1).is_ok();
         if let Some((shared, key)) = attempt.shared.as_ref().zip(attempt.adopt().key())
-            && let Some(verb) = [Verb::Delete, Verb::Write].into_iter().find(is_granted)
+            && self.require(&[Verb::Manage], bucket, "").is_ok()
         {
             let client = &self.clients.lease().map_err(to_s3)?;
-            shared.claim(Receipts { client, at, verb }, key).await?;
+            shared.claim(Receipts::of_bucket(client, bucket), key).await?;
         }
         Ok(())
     }

@@ -65,6 +65,14 @@ pub(crate) fn is_unknown(error: &S3Error) -> bool {
     error.status_code().is_some_and(|it| it.is_server_error())
 }
 
+/// The same for a write that may have taken effect.
+pub(crate) fn in_doubt(error: S3Error) -> S3Error {
+    if is_unknown(&error) {
+        return error;
+    }
+    s3_error!(InternalError, "The outcome is unknown: {}", error.message().unwrap_or_default())
+}
+
 /// The cluster's error that `error` stands for. There is none if the front has decided by itself.
 pub(crate) fn cause_of(error: &S3Error) -> Option<&Error> {
     error.source()?.downcast_ref()

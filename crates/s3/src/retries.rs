@@ -8,13 +8,13 @@ use http::Request;
 use keelhaul_client::{Client, CompleteOptions, Error, ErrorKind, Key, MultipartId, ObjectInfo};
 use keelhaul_node::token::Verb;
 use md5::{Digest, Md5};
-use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result};
 
 use crate::agent::Agent;
-use crate::error::{cause_of, is_unknown, to_s3};
+use crate::error::{cause_of, caused_by, in_doubt, is_unknown, to_s3};
 use crate::headers;
 use crate::query::parameters;
-use crate::receipts::Receipts;
+use crate::receipts::{Receipts, is_bar};
 use crate::shared_id::{SharedId, ambiguous};
 
 /// What a request says of the write that it is an attempt at.
@@ -91,10 +91,7 @@ impl Attempt {
     /// For a refusal that an earlier attempt may not have met. Any 4xx would say that none has
     /// taken effect, or can.
     pub(crate) fn unless_resent(&self, error: S3Error) -> S3Error {
-        if !self.may_be_repeat || is_unknown(&error) {
-            return error;
-        }
-        s3_error!(InternalError, "The outcome is unknown: {}", error.message().unwrap_or_default())
+        if self.may_be_repeat { in_doubt(error) } else { error }
     }
 
     /// The same for any refusal that depends on what may have changed since, or may yet.
@@ -110,9 +107,7 @@ impl Attempt {
             // With no key, it may be an earlier attempt that has made these so.
             PreconditionFailed | BucketAlreadyOwnedByYou => self.id.is_none(),
             // Only a key's result stops a request that no front has read yet (O-74).
-            NoSuchBucket => {
-                !cause.is_some_and(|it| it.lacks_source_bucket() || it.is_kept_refusal())
-            }
+            NoSuchBucket => !cause.is_some_and(is_final),
             // Each attempt looks for the version `null` anew.
             NoSuchVersion => cause.is_none(),
             _ if self.shared.is_some()
@@ -150,7 +145,21 @@ impl Attempt {
     ) -> S3Result<ObjectInfo> {
         let is_retry = self.may_be_repeat && !self.is_keyed && !is_unknown(&refusal);
         let Some(key) = self.key().filter(|_| is_retry) else { return Err(refusal) };
-        client.recall(bucket, name, &key).await.ok().flatten().ok_or(refusal)
+        if self.shared.is_some() {
+            // Its key's result may be another call's.
+            return Err(refusal);
+        } else if let Ok(Some(saved)) = client.recall(bucket, name, &key).await {
+            return Ok(saved);
+        }
+        // The search for `null` has no key that could keep its refusal.
+        let receipts = Receipts { client, at: (bucket, name), verb: Verb::Write };
+        if *refusal.code() == S3ErrorCode::NoSuchBucket
+            && !cause_of(&refusal).is_some_and(is_final)
+            && let Some(bar) = Box::pin(receipts.bar(key)).await
+        {
+            return Err(caused_by(refusal, bar));
+        }
+        Err(refusal)
     }
 
     /// Whether an earlier attempt has given a write of this object its result. The completion of an
@@ -166,4 +175,9 @@ impl Attempt {
             .err()
             .is_none_or(|it| matches!(it.kind(), ErrorKind::KeyReused | ErrorKind::ConditionFailed))
     }
+}
+
+/// Whether the `cause` of a `NoSuchBucket` is the result of every attempt.
+fn is_final(cause: &Error) -> bool {
+    cause.lacks_source_bucket() || is_bar(cause)
 }

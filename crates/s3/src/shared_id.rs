@@ -12,14 +12,17 @@
 //! since the first attempt of a call whose outcome is unknown may still take effect.
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 use http::{Request, Version};
-use keelhaul_client::{Condition, Key};
+use keelhaul_client::{Condition, ErrorKind, Key};
+use keelhaul_model::limits::NO_VERSION;
 use md5::{Digest, Md5};
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use time::{Duration, OffsetDateTime};
 
 use crate::agent::is_direct;
+use crate::error::in_doubt;
 use crate::receipts::Receipts;
 use crate::signed::{self, MAX_SKEW};
 
@@ -44,7 +47,7 @@ impl Carrier {
 
     /// A condition that is false, and is no other carrier's.
     fn condition(self) -> Condition {
-        Condition::Version(self.0 | 1 << 63)
+        Condition::Version(self.0 | NO_VERSION)
     }
 }
 
@@ -98,20 +101,36 @@ impl SharedId {
 
     /// Leaves this request's mark. `key` is the one that its write has if it is the first.
     pub(crate) async fn standing(&self, receipts: Receipts<'_>, key: Key) -> S3Result<Standing> {
+        let standing = self.find_standing(receipts, key).await;
+        standing.map_err(|error| if self.is_retry { in_doubt(error) } else { error })
+    }
+
+    async fn find_standing(&self, receipts: Receipts<'_>, key: Key) -> S3Result<Standing> {
         // This comes first. Whichever request has used the key has then left its mark already.
         let is_used = receipts.has(key).await?;
-        if !is_used {
-            self.mark_retry(receipts).await?;
+        if self.is_retry && is_used {
+            return Ok(Standing::Ambiguous);
+        } else if self.is_retry {
+            return self
+                .mark_retry(receipts)
+                .await
+                .map(|()| Standing::First { may_be_repeat: true });
         }
         let second = self.signed_at.map(OffsetDateTime::unix_timestamp).unwrap_or_default();
-        let may_be_repeat = self.is_retry
-            || receipts.differs(self.mark(&second.to_string()), self.carrier.condition()).await?
-            || is_used && self.may_follow_its_retry(receipts).await?;
-        Ok(match (is_used, may_be_repeat) {
-            (false, _) => Standing::First { may_be_repeat },
-            (true, false) => Standing::NewCall,
-            (true, true) => Standing::Ambiguous,
-        })
+        let own = self.mark(&second.to_string());
+        let may_be_repeat = receipts.differs(own, self.carrier.condition()).await?;
+        // That mark shows only the carrier that came first, whose request may yet lose the key to this one.
+        let rival = self.mark(&format!("rival {second}"));
+        if !is_used {
+            if may_be_repeat {
+                receipts.differs(rival, Carrier::FRESH.condition()).await?;
+            }
+            return Ok(Standing::First { may_be_repeat });
+        }
+        let is_ambiguous = may_be_repeat
+            || receipts.has(rival).await?
+            || self.may_follow_its_retry(receipts).await?;
+        Ok(if is_ambiguous { Standing::Ambiguous } else { Standing::NewCall })
     }
 
     /// For a write that is to have no key. This uses `key` up in its place, and fails if it is ambiguous.
@@ -127,12 +146,45 @@ impl SharedId {
         may_go_on.then_some(()).ok_or_else(ambiguous)
     }
 
+    /// Makes the bucket that holds `receipts`. No mark can be left until it exists, so the first call is
+    /// known by the receipt of its creation, and each call leaves its marks afterwards.
+    pub(crate) async fn create<F: Future<Output = S3Result<()>>>(
+        &self,
+        receipts: Receipts<'_>,
+        key: Key,
+        create: impl Fn(Option<Key>) -> F,
+    ) -> S3Result<()> {
+        let first = create(Some(key.clone())).await;
+        if first.as_ref().is_err_and(|it| *it.code() != S3ErrorCode::BucketAlreadyOwnedByYou) {
+            return first;
+        }
+        let standing = || self.find_standing(receipts, key.clone()).map_err(in_doubt);
+        match standing().await? {
+            Standing::First { .. } => {
+                let used = receipts.refusal(key.clone().unused(), Carrier::FRESH.condition()).await;
+                match used.map(|it| it.kind()) {
+                    Some(ErrorKind::ConditionFailed | ErrorKind::KeyReused) => first,
+                    // If the bucket has gone, that may have been an earlier request's result.
+                    _ => Err(ambiguous()),
+                }
+            }
+            Standing::NewCall => {
+                create(None).await?;
+                standing().await.map(drop)
+            }
+            Standing::Ambiguous => match receipts.client.bucket_settings(receipts.at.0).await {
+                Ok(_) => Err(s3_error!(BucketAlreadyOwnedByYou)),
+                Err(_) => Err(ambiguous()),
+            },
+        }
+    }
+
     /// If this is a retry, sees that its first attempt will not pass for a new call.
     pub(crate) async fn mark_retry(&self, receipts: Receipts<'_>) -> S3Result<()> {
         if self.is_retry {
             let dated = self.signed_at.map(|it| self.retry_in(minute_of(it)));
             for mark in dated.into_iter().chain([self.mark("retry")]) {
-                receipts.differs(mark, Carrier::FRESH.condition()).await?;
+                receipts.differs(mark, Carrier::FRESH.condition()).await.map_err(in_doubt)?;
             }
         }
         Ok(())

@@ -13,7 +13,7 @@ use keelhaul_model::limits::FIRST_QUESTION;
 use keelhaul_model::{Stamp, now_ms};
 use tokio::time::Instant;
 
-use super::buckets::{Buckets, Known};
+use super::buckets::{BucketName, Buckets, Known};
 use super::router::Destination;
 use crate::format::commands::{Action, NoteRefusal};
 use crate::format::keys::{self, NamePosition, Space};
@@ -107,10 +107,29 @@ impl Buckets<'_> {
         if of_any_key.now() > KEPT_FOR {
             return Ok(());
         }
-        let kept = key.of_refusal(&keys::owner_at(position.as_bytes())?.name);
-        let row = Space::BucketReceipt.suffixed(&known.name, &kept.digest());
+        let object = keys::owner_at(position.as_bytes())?.name;
+        match self.is_kept(&known.name, key.of_refusal(&object), retry).await? {
+            true => Err(Error::BucketNotFound),
+            false => Ok(()),
+        }
+    }
+
+    async fn is_kept(self, bucket: &[u8], refusal: WriteKey, retry: &mut Retry) -> Result<bool> {
+        let row = Space::BucketReceipt.suffixed(bucket, &refusal.digest());
         let [receipt] = self.router.maps.root.shard.values([row], retry).await?;
-        receipt.map_or(Ok(()), |_| Err(Error::BucketNotFound))
+        Ok(receipt.is_some())
+    }
+
+    /// Keeps the want of its bucket as the result of a change of settings (O-125). It says whether no
+    /// attempt with `key` can have taken effect, which is so if the name has never had a bucket.
+    pub async fn refuse_change(self, bucket: BucketName<'_>, key: WriteKey) -> Result<bool> {
+        let retry = self.router.retry();
+        Ok(self.note_refusal(&bucket.tuple(), "", &key, &retry).await? == Found::Nothing)
+    }
+
+    /// Whether [`Self::refuse_change`] has kept that for `key`.
+    pub async fn has_refused_change(self, bucket: BucketName<'_>, key: WriteKey) -> Result<bool> {
+        self.is_kept(&bucket.tuple(), key.of_refusal(""), &mut self.router.retry()).await
     }
 }
 

@@ -183,13 +183,9 @@ impl Write {
         Ok(match self.step(WriteStep::Lookup(())).await? {
             Reply::Decided(receipt) if receipt.outcome() == Outcome::Done => {
                 let Receipt { version, size, checksum, modified_ms, versioned, .. } = receipt;
-                Some(self.describe(Written {
-                    version: version.0,
-                    size,
-                    checksum,
-                    modified_ms,
-                    versioned,
-                }))
+                let written =
+                    Written { version: version.0, size, checksum, modified_ms, versioned };
+                Some(ObjectInfo { first_version: receipt.marker, ..self.describe(written) })
             }
             _ => None,
         })

@@ -1,5 +1,6 @@
 //! Buckets.
 
+use futures::TryFutureExt;
 use keelhaul_client::{BucketOptions, ErrorKind, ListOptions};
 use s3s::dto::{
     Bucket, CreateBucketInput, CreateBucketOutput, DeleteBucketInput, DeleteBucketOutput,
@@ -11,6 +12,7 @@ use super::caller::Caller;
 use crate::error::to_s3;
 use crate::metadata::timestamp;
 use crate::presign::REGION;
+use crate::receipts::Receipts;
 use crate::settings::{ACL, PUBLIC_READ};
 
 /// A cluster is one place, whatever a client calls it, so any location will do.
@@ -25,8 +27,19 @@ pub(super) async fn create_bucket(
     let is_public = acl.is_some_and(|it| it.as_str() == PUBLIC_READ);
     let has_lock = object_lock_enabled_for_bucket == Some(true);
     let acl = is_public.then(|| (ACL.into(), PUBLIC_READ.into()));
-    let options = BucketOptions { key: caller.attempt.key(), feed: false };
-    caller.client.create_configured_bucket(&bucket, options, has_lock, acl).await.map_err(to_s3)?;
+    let create = |key| {
+        let options = BucketOptions { key, feed: false };
+        let created =
+            caller.client.create_configured_bucket(&bucket, options, has_lock, acl.clone());
+        created.map_ok(drop).map_err(to_s3)
+    };
+    match caller.attempt.shared.as_ref().zip(caller.attempt.adopt().key()) {
+        Some((shared, key)) => {
+            Box::pin(shared.create(Receipts::of_bucket(&caller.client, &bucket), key, create))
+                .await?;
+        }
+        None => create(caller.attempt.key()).await?,
+    }
     Ok(CreateBucketOutput { location: Some(format!("/{bucket}")) })
 }
 

@@ -148,16 +148,33 @@ async fn try_delete(
                 && condition.is_none()
                 && !is_described(object) =>
         {
-            return Ok(None);
+            return earlier_marker(caller, (bucket, object), index).await;
         }
         Ok(Err(error)) => to_s3(error),
         Err(error) if !attempt.may_be_repeat || attempt.is_keyed || is_unknown(&error) => error,
         Err(error) => match bar_other_attempts(caller, (bucket, &object.key), index).await? {
+            Earlier::Nothing => error,
             Earlier::MayHaveDeleted if !is_absence(&error) => attempt.unless_resent(error),
-            _ => error,
+            Earlier::MayHaveDeleted => {
+                return earlier_marker(caller, (bucket, object), index).await;
+            }
         },
     };
     if is_absence(&refusal) { Ok(None) } else { Err(refusal) }
+}
+
+/// The id that a delete names, if an earlier attempt has removed that version, and it was a marker.
+async fn earlier_marker(
+    caller: &Caller,
+    (bucket, object): (&str, &ObjectIdentifier),
+    index: Option<u64>,
+) -> S3Result<Option<String>> {
+    let Some((id, key)) = object.version_id.clone().zip(key_of_round(&caller.attempt, index, 0))
+    else {
+        return Ok(None);
+    };
+    let saved = Box::pin(caller.client.recall(bucket, &object.key, &key)).await.map_err(to_s3)?;
+    Ok(saved.filter(|it| it.first_version != 0).map(|_| id))
 }
 
 fn is_absence(error: &S3Error) -> bool {
