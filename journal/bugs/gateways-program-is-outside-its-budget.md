@@ -13,7 +13,7 @@
 
 **Fix.** `keelhaul gateway` takes 48 MiB off `node.memory` before it sizes anything, as [a member does](members-program-is-outside-its-budget.md). The two loads at 64 MiB then came to 41 and 48, in a test build whose file took 35.
 
-**What is left.** With under 64 MiB, a gateway starts as it did, and warns. To refuse would stop configs that were valid. Storage nodes, keepers and separate fronts take nothing off. For a storage node, that would shrink the room for an index which it may have filled.
+**What is left.** With 64 MiB or less, a gateway starts as it did, and warns, and [it takes 112 MiB to pay for all](more-memory-carries-less.md). To refuse would stop configs that were valid. Storage nodes, keepers and separate fronts take nothing off. For a storage node, that would shrink the room for an index which it may have filled.
 
 **Cost.** The same `node.memory` holds 48 MiB less for streams.
 

@@ -1,7 +1,7 @@
 //! The gateway's config file.
 
 use keelhaul_model::units::{Size, Time};
-use keelhaul_node::machine::{self, LEAST_MEMORY, PROGRAM_MEMORY};
+use keelhaul_node::machine::{self, PROGRAM_MEMORY};
 use keelhaul_node::{CatalogConfig, ConfigPath};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -70,12 +70,12 @@ impl Config {
     /// program (P5.l). Configs with too little for that have been valid, and so still start.
     #[must_use]
     pub fn less_program(mut self) -> Self {
-        match self.node.memory.unwrap_or_else(|| machine::default_budget().max(LEAST_MEMORY)) {
-            memory if memory < LEAST_MEMORY => tracing::warn!(
-                "a gateway needs {LEAST_MEMORY}, so the program's {PROGRAM_MEMORY} come on top of its {memory}"
-            ),
-            memory => self.node.memory = Some(Size(memory.0 - PROGRAM_MEMORY.0)),
+        let memory = self.node.memory.unwrap_or_else(machine::default_budget);
+        let budget = machine::gateway_budget(memory);
+        if let excess @ 1.. = PROGRAM_MEMORY.0 - (memory.0 - budget.0) {
+            tracing::warn!("{} of the program come on top of its {memory}", Size(excess));
         }
+        self.node.memory = Some(budget);
         self
     }
 

@@ -15,6 +15,17 @@ pub const PROGRAM_MEMORY: Size = Size::mib(48);
 /// The least that pays for the program, and leaves a budget to work with.
 pub const LEAST_MEMORY: Size = Size::mib(64);
 
+/// What a gateway's `memory` leaves for its budget. The program takes only what is above
+/// [`LEAST_MEMORY`], since a small budget has nothing to spare, and more must never give less.
+pub fn gateway_budget(memory: Size) -> Size {
+    Size(memory.0.saturating_sub(PROGRAM_MEMORY.0)).max(memory.min(LEAST_MEMORY))
+}
+
+/// The memory that gives a gateway this `budget`.
+pub fn gateway_memory(budget: Size) -> Size {
+    if budget < LEAST_MEMORY { budget } else { Size(budget.0 + PROGRAM_MEMORY.0) }
+}
+
 /// The budget of a node whose config gives none: a quarter of [`memory`], from 32 MiB to 4 GiB.
 /// The rest is for the page cache, for indexes, and for whatever else shares the machine.
 pub fn default_budget() -> Size {

@@ -1,7 +1,7 @@
 //! Says what cluster a test wants.
 
 use keelhaul_model::units::Size;
-use keelhaul_node::machine::{LEAST_MEMORY, PROGRAM_MEMORY};
+use keelhaul_node::machine;
 
 use crate::Cluster;
 
@@ -39,9 +39,7 @@ impl Builder {
 
     /// Each gateway's budget, such as `"64MiB"`. The program's memory is given besides.
     pub fn gateway_memory(self, budget: &str) -> Self {
-        let budget: Size = budget.parse().expect("a size");
-        let whole = Size(budget.0 + PROGRAM_MEMORY.0);
-        let Size(size) = if whole < LEAST_MEMORY { budget } else { whole };
+        let Size(size) = machine::gateway_memory(budget.parse().expect("a size"));
         self.set(&format!("gateway.node.memory={size}B"))
     }
 

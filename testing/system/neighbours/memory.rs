@@ -158,7 +158,7 @@ async fn p5_l_requests_that_wait_for_the_catalog_stay_within_the_budgets() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_l_a_gateways_whole_process_stays_within_its_memory() {
-    let memory = 80 * MIB;
+    let memory = 112 * MIB;
     let cluster = Cluster::builder().caching().gateways(1).storage(3).catalog_shards(1).busy();
     let cluster = cluster.set(&format!("gateway.node.memory={memory}B"));
     let farm = Farm::on(cluster.start(), |config| config.connections = 8).await;
@@ -173,6 +173,16 @@ async fn p5_l_a_gateways_whole_process_stays_within_its_memory() {
     let peak = status_bytes(farm.cluster.node("gateway-0").pid.unwrap(), "VmHWM:").unwrap();
     println!("it has held {} MiB", peak / MIB);
     assert!(peak <= memory);
+}
+
+#[test]
+fn more_memory_never_gives_a_gateway_a_smaller_budget() {
+    let budget_of = |memory: usize| {
+        let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1);
+        let cluster = cluster.set(&format!("gateway.node.memory={memory}MiB")).start();
+        cluster.metric("gateway-0", "keelhaul_memory_limit_bytes") as usize / MIB
+    };
+    assert_eq!([63, 64, 111, 113].map(budget_of), [63, 64, 64, 65]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use keelhaul_keeper::{Roster, Storage};
 use keelhaul_model::ShardId;
 use keelhaul_model::units::Size;
-use keelhaul_node::machine::PROGRAM_MEMORY;
+use keelhaul_node::machine::{PROGRAM_MEMORY, gateway_memory};
 use keelhaul_node::{CatalogConfig, Config, ConfigPath, Role, config};
 use keelhaul_shard::MemberConfig;
 use toml::{Table, Value};
@@ -233,7 +233,7 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
     let share = share.0.max(4 * keelhaul_mux::CONNECTION_BYTES * peers as u64);
     Some(Size(match node.role {
         Role::Catalog => share + PROGRAM_MEMORY.0,
-        Role::Gateway => useful.0.min(share + PROGRAM_MEMORY.0),
+        Role::Gateway => useful.min(gateway_memory(Size(share))).0,
         _ => share,
     }))
 }
