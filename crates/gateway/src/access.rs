@@ -79,6 +79,8 @@ pub(crate) struct Access {
     was_told: Notify,
     /// No revocation may reach this gateway, so it cannot tell which tokens are good.
     is_uninformed: watch::Sender<bool>,
+    /// A date in Unix seconds that has come, even if this gateway's clock is slow.
+    least_date: AtomicU64,
 }
 
 #[derive(Default)]
@@ -97,9 +99,9 @@ struct Targets {
 
 impl Access {
     pub(crate) fn new(verifier: Verifier, map: &ClusterMap, budget: &Budget) -> Self {
-        let (revoked, connections, was_told, is_uninformed) = Default::default();
+        let (revoked, connections, was_told, is_uninformed, least_date) = Default::default();
         let verifier = RwLock::new(verifier);
-        let access = Self { verifier, revoked, connections, was_told, is_uninformed };
+        let access = Self { verifier, revoked, connections, was_told, is_uninformed, least_date };
         access.adopt(map, budget);
         access
     }
@@ -153,6 +155,11 @@ impl Access {
             self.is_uninformed.send_replace(is_uninformed);
             self.patrol();
         }
+    }
+
+    /// Has tokens count as expired if they are by `date`, whatever this gateway's clock says.
+    pub(crate) fn expire_until(&self, date: u64) {
+        self.least_date.store(date, Relaxed);
     }
 
     /// An operator can change nothing without the root, and must be able to see what is wrong.
@@ -260,7 +267,7 @@ impl Access {
     fn recheck(&self, pass: &VerifiedToken) -> Result<(), Error> {
         let VerifiedToken { claims, key_id, .. } = pass;
         let revoked = self.revoked.read();
-        if claims.is_expired() {
+        if claims.is_expired() || claims.expires <= self.least_date.load(Relaxed) {
             Err(unauthenticated(Rejected::Expired))
         } else if !self.verifier.read().trusts(key_id) {
             Err(unauthenticated(Rejected::UnknownKey))

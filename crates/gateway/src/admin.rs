@@ -22,7 +22,7 @@ use crate::admission::Admission;
 use crate::call::{Answer, Call, gone};
 use crate::timers::PEER_TIMEOUT;
 use crate::without_map::OwnReport;
-use crate::{body, observe, policy, revoking, validate};
+use crate::{body, clock, observe, policy, revoking, validate};
 
 /// How long a keeper may take over a report before the next is asked. Shorter would give up on
 /// reports that count the chunks of a damaged cluster.
@@ -119,7 +119,9 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
             }
             _ => Vec::new(),
         };
-        let policy = policy::change(catalog, (change.clone(), request.revision), author).await?;
+        let past = clock::long_past(call.gateway);
+        let policy =
+            policy::change(catalog, (change.clone(), request.revision), author, past).await?;
         is_committed = !matches!(change, None | Some(Change::PrepareResumption(_)));
         if let Some(entry) = revocation {
             revoking::tell_every_gateway(call, entry).await?;

@@ -22,8 +22,18 @@ const TOLERANCE_MS: u64 = 1000;
 
 /// The date for a key or an upload that is made now.
 pub(crate) fn date_ms(gateway: &Gateway) -> u64 {
-    let least_ms = gateway.contact.others_date_ms().saturating_sub(TOLERANCE_MS);
-    gateway.maps.borrow().date_ms(now_ms().max(least_ms))
+    gateway.maps.borrow().date_ms(now_ms().max(least_ms(gateway)))
+}
+
+/// A date in Unix seconds, such that what had expired by then may be forgotten. It is a day behind both this
+/// gateway's clock and the storage nodes', for the sake of other gateways, whose clocks may be slow.
+pub(crate) fn long_past(gateway: &Gateway) -> u64 {
+    (now_ms().min(gateway.contact.others_date_ms()) / 1000).saturating_sub(86_400)
+}
+
+/// The date by the storage nodes' clocks, at the least.
+fn least_ms(gateway: &Gateway) -> u64 {
+    gateway.contact.others_date_ms().saturating_sub(TOLERANCE_MS)
 }
 
 /// The date, as of one instant.
@@ -60,6 +70,7 @@ impl Welcomes {
     /// Never returns.
     pub(crate) async fn watch(&self, gateway: &Gateway) {
         loop {
+            gateway.access.expire_until(least_ms(gateway) / 1000);
             sleep(CHECK_EVERY).await;
             let mut welcomes = self.0.lock();
             welcomes.retain(|(_, connection)| !connection.is_dead());

@@ -24,9 +24,6 @@ use crate::validate::{self, invalid};
 /// Every node holds the map, and a catalog member takes it in one value.
 pub(crate) const MAX_POLICY_BYTES: usize = 256 << 10;
 
-/// A revocation outlasts its token by this much, for the sake of gateways with slow clocks.
-pub(crate) const CLOCK_SLACK_SECONDS: u64 = 86_400;
-
 /// Repair waits for so long at most, unless an operator asks again.
 const LONGEST_MAINTENANCE_MS: u64 = 86_400_000;
 
@@ -37,6 +34,7 @@ pub(crate) async fn change(
     catalog: &Catalog,
     (change, revision): (Option<Change>, Option<u64>),
     author: &VerifiedToken,
+    past: u64,
 ) -> Result<Policy, Error> {
     let changed = |mut map: ClusterMap| {
         // Or a request that was under way could undo the revocation of its own token.
@@ -44,7 +42,7 @@ pub(crate) async fn change(
             return ready(Err(unauthenticated(Rejected::Revoked)));
         }
         let before = map.clone();
-        let applied = change.clone().map_or(Ok(()), |it| apply(it, &mut map));
+        let applied = change.clone().map_or(Ok(()), |it| apply(it, &mut map, past));
         if revision.is_none_or(|it| it == before.policy.revision) {
             let only_asks = matches!(change, None | Some(Change::PrepareResumption(_)));
             map.policy.revision += u64::from(!only_asks);
@@ -107,7 +105,8 @@ fn policy_of(map: &ClusterMap) -> Policy {
     }
 }
 
-fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
+/// A revocation also forgets those whose tokens had expired by `past`.
+fn apply(change: Change, map: &mut ClusterMap, past: u64) -> Result<(), Error> {
     match change {
         Change::Revoke(entry) => {
             if entry.token_id.is_empty() == entry.subject.is_empty() {
@@ -116,7 +115,6 @@ fn apply(change: Change, map: &mut ClusterMap) -> Result<(), Error> {
             if map.policy.revocations.contains(&entry) {
                 return Ok(());
             }
-            let past = (now_ms() / 1000).saturating_sub(CLOCK_SLACK_SECONDS);
             let is_over = |old: &Revocation| old.expires.is_some_and(|expires| expires < past);
             map.policy.revocations.retain(|old| !is_over(old) && !has_same_target(old, &entry));
             map.policy.revocations.push(entry);

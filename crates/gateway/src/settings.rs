@@ -14,7 +14,7 @@ use keelhaul_model::object::configure_bucket::{Change, Document};
 use keelhaul_model::object::{
     BucketSettings, ConfigureBucket, CreateBucket, IdempotencyKey, LifecycleRule, Versioning,
 };
-use keelhaul_model::{Error, ErrorKind, now_ms};
+use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
 use keelhaul_queue::{Permit, overloaded};
 use prost::Message;
@@ -23,7 +23,7 @@ use tokio::time::sleep;
 use crate::access_log::setting as log;
 use crate::call::{Answer, Call, gone};
 use crate::validate::{self, invalid};
-use crate::{body, policy};
+use crate::{body, clock, policy};
 
 /// Room for some 3,000 revoked URLs. Every front that uses the bucket reads it twice a second.
 const MAX_RECORD_BYTES: usize = 64 << 10;
@@ -86,7 +86,8 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
     }
     let permit = if is_of_map || is_of_log { Some(queue_for_lifecycle(call).await?) } else { None };
     let is_of_lifecycle = changes.iter().any(|it| matches!(it, Change::Lifecycle(_)));
-    commit(catalog, bucket, (revision, request.call), changes).await?;
+    commit(catalog, bucket, (revision, request.call), changes, clock::long_past(call.gateway))
+        .await?;
     let rest = async {
         if is_of_lifecycle {
             catalog.buckets().fence_expiry(bucket).await?;
@@ -234,6 +235,7 @@ async fn commit(
     bucket: BucketName<'_>,
     (revision, call): (u64, Option<u64>),
     changes: Vec<Change>,
+    past: u64,
 ) -> Result<(), Error> {
     let before = catalog.buckets().settings(bucket).await?;
     if call.is_some_and(|it| before.calls.contains(&it)) {
@@ -255,7 +257,6 @@ async fn commit(
         return Ok(catalog.confirm_map().await?);
     }
     applied?;
-    let past = (now_ms() / 1000).saturating_sub(policy::CLOCK_SLACK_SECONDS);
     settings.revoked_urls.retain(|url| url.expires >= past || !before.revoked_urls.contains(url));
     validate::at_most("the settings", settings.encoded_len(), MAX_RECORD_BYTES)?;
     if is_of_rules {

@@ -3,7 +3,7 @@
 use std::fs;
 
 use bytes::Bytes;
-use keelhaul_client::{DeleteOptions, Key, PutOptions};
+use keelhaul_client::{Client, Config, DeleteOptions, ErrorKind, Key, PutOptions, RevokedUrl};
 use keelhaul_lab::{Lab, TIMEOUT, wait_until};
 use keelhaul_model::now_ms;
 
@@ -161,6 +161,54 @@ fn o_137_an_undo_refuses_a_time_on_which_a_gateway_and_a_shard_disagree() {
         assert!(user.holds("name", &"good".into()));
         lab.run(&["undo", &format!("{url}/name"), "--version=1"]);
         assert!(user.holds("name", &"draft".into()));
+    });
+}
+
+/// Whether the cluster serves `token`.
+fn takes(lab: &Lab, user: &User, token: &str) -> bool {
+    let config = Config {
+        token: token.into(),
+        token_file: None,
+        ..Config::load(lab.client_config()).unwrap()
+    };
+    match user.runtime.block_on(async { Client::new(config)?.list_buckets().await }) {
+        Err(error) if error.kind() == ErrorKind::Unauthenticated => false,
+        listed => listed.map(|_| true).unwrap(),
+    }
+}
+
+fn token(lab: &Lab, lifetime: &str) -> String {
+    lab.run(&["token", lab.dir().to_str().unwrap(), "--grant=all:*", lifetime]).trim().into()
+}
+
+#[test]
+fn s_6_a_gateway_whose_clock_is_days_ahead_forgets_no_revocation() {
+    Lab::run(small(1), |lab| {
+        let user = User::of(lab);
+        let (stolen, other) = (token(lab, "--lifetime=1h"), token(lab, "--lifetime=1h"));
+        let revoke_url = |id| {
+            let url = RevokedUrl { id, expires: now_ms() / 1000 + 3600 };
+            user.runtime.block_on(user.client.revoke_url(BUCKET, url)).unwrap();
+            user.runtime.block_on(user.client.bucket_settings(BUCKET)).unwrap().revoked_urls.len()
+        };
+        lab.run(&["admin", "revoke", &stolen]);
+        revoke_url(1);
+        skew_all(lab, &["gateway"], 24 * TWO_HOURS_MS);
+        lab.run(&["admin", "revoke", &other]);
+        let revoked_urls = revoke_url(2);
+        skew_all(lab, &["gateway"], 0);
+        assert_eq!((takes(lab, &user, &stolen), revoked_urls), (false, 2));
+    });
+}
+
+#[test]
+fn s_6_a_gateway_whose_clock_is_behind_takes_no_expired_token() {
+    Lab::run(small(1), |lab| {
+        let user = User::of(lab);
+        skew_all(lab, &["gateway"], -TWO_HOURS_MS);
+        let (short, long) = (token(lab, "--lifetime=2s"), token(lab, "--lifetime=1h"));
+        wait_until("it has expired", || !takes(lab, &user, &short));
+        assert!(takes(lab, &user, &long));
     });
 }
 
