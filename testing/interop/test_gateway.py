@@ -1,9 +1,13 @@
 """A gateway that serves S3 itself: its place in a cluster, and what HTTP clients can do to it."""
 
 import json
+import os
 import resource
+import signal
 import socket
 import ssl
+import subprocess
+import time
 import unittest
 import urllib.parse
 from concurrent.futures import ThreadPoolExecutor
@@ -16,6 +20,7 @@ from .harness import (
     GatewayFront,
     RawCase,
     assert_no_crash_in,
+    cluster,
     fetch,
     noise,
     run,
@@ -57,6 +62,38 @@ class OwnGateway(RawCase):
         self.tool("keelhaul", "admin", "revoke", token)
         eventually(lambda: self.signed("GET", "/a")[0] == 403, "the pair is refused")
         assert_no_crash_in(self.home)
+
+    def test_a_mirror_that_cannot_save_its_place_holds_up_no_public_read(self):
+        self.up()
+        self.assertEqual(self.signed("PUT", "/a", b"A")[0], 200)
+        self.front.client().put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        config, bucket = self.home / "client.toml", f"kh://{self.bucket}"
+        source = ["--config", cluster() / "client.toml"]
+        run("keelhaul", "bucket", "set", bucket, "--feed", *source)
+        route = [bucket, f"{bucket}/copy/", *source, "--dest-config", config]
+        run("keelhaul", "mirror", *route, "--once")
+        mirror = subprocess.Popen(["keelhaul", "mirror", *route], stderr=subprocess.DEVNULL)
+        self.addCleanup(mirror.wait)
+        self.addCleanup(mirror.kill)
+        nodes = json.loads(run("keelhaul", "cluster", "status", self.home, "--json"))["nodes"]
+        silent = [it["pid"] for it in nodes if it["name"] in ("storage-1", "storage-2")]
+        show = ["keelhaul", "bucket", "show", bucket, "--config", config, "--timeout=5s"]
+
+        def tell(number: int):
+            for pid in silent:
+                os.kill(pid, number)
+
+        def is_a_save_waiting() -> bool:
+            # A shard that has noticed the silence refuses the save, so it may take several tries.
+            tell(signal.SIGCONT)
+            time.sleep(3)
+            tell(signal.SIGSTOP)
+            time.sleep(4)
+            return subprocess.run(show, capture_output=True).returncode != 0
+
+        self.addCleanup(tell, signal.SIGCONT)
+        self.assertTrue(any(is_a_save_waiting() for _ in range(20)))
+        self.assertEqual(fetch("GET", f"{self.front.endpoint}/{self.bucket}/a"), (200, b"A"))
 
     def test_a_put_that_is_under_way_outlasts_the_signal_to_stop(self):
         self.up()

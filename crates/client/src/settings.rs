@@ -15,6 +15,12 @@ impl Client {
         self.configure(ConfigureBucket { bucket: bucket.to_owned(), ..Default::default() }).await
     }
 
+    /// The same, without mirrors' places or a revision. It does not wait for a mirror that cannot save its place.
+    pub async fn bucket_settings_without_places(&self, bucket: &str) -> Result<BucketSettings> {
+        let (bucket, without_places) = (bucket.to_owned(), true);
+        self.configure(ConfigureBucket { bucket, without_places, ..Default::default() }).await
+    }
+
     /// Stores a document of up to 7 KiB with a bucket, or with no content, removes it.
     pub async fn set_document(&self, bucket: &str, name: &str, content: Vec<u8>) -> Result<()> {
         self.change(

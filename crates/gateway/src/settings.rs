@@ -67,7 +67,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
     if let Some(since) = request.standing_since.filter(|_| changes.is_empty()) {
         return crate::standing::of(call, bucket, &since, request.of_every_shard).await;
     } else if changes.is_empty() {
-        return send_settings(call, catalog, bucket).await;
+        return send_settings(call, catalog, bucket, request.without_places).await;
     }
     let revision = request.revision.ok_or_else(|| invalid("a change needs a revision"))?;
     let (mut is_of_map, mut is_of_log, mut is_of_ranges) = (false, false, false);
@@ -102,7 +102,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         if is_of_log {
             log::await_every_gateway(call).await?;
         }
-        send_settings(call, catalog, bucket).await
+        send_settings(call, catalog, bucket, request.without_places).await
     };
     rest.await.map_err(policy::after_commit)
 }
@@ -157,10 +157,20 @@ pub(crate) async fn put_first_in_force(
     }
 }
 
-async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>) -> Answer {
+async fn send_settings(
+    call: Call<'_>,
+    catalog: &Catalog,
+    bucket: BucketName<'_>,
+    without_places: bool,
+) -> Answer {
     body::send_report(call, (&call.gateway.memory.settings, WORKING_BYTES), async {
-        let (mut settings, map) =
-            tokio::try_join!(catalog.buckets().settings(bucket), catalog.refresh_map())?;
+        let read = async {
+            match without_places {
+                true => catalog.buckets().settings_without_places(bucket).await,
+                false => catalog.buckets().settings(bucket).await,
+            }
+        };
+        let (mut settings, map) = tokio::try_join!(read, catalog.refresh_map())?;
         settings.calls.clear();
         settings.encrypted_disks = call.gateway.encrypted_disks;
         let wanted = std::mem::replace(&mut settings.log_to, bucket.log_in(&map));

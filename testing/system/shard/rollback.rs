@@ -526,6 +526,49 @@ async fn p4_b_no_leader_shows_a_version_before_its_note_and_each_shows_the_other
     eventually("it is read", async || has(&gateway, "name").await).await;
 }
 
+/// A shard whose bucket has an ACL, and another `document` that is committed and not confirmed.
+async fn with_unconfirmed(document: &str) -> (Shard, Catalog) {
+    let (shard, gateway) = with_catalog().await;
+    let keeper = Catalog::new(Arc::new(shard.connect(Role::Keeper)), Default::default());
+    gateway.buckets().create(BUCKET, new_key()).await.unwrap();
+    let save = async |name: &str| {
+        let mut settings = gateway.buckets().settings(BUCKET).await?;
+        settings.documents.insert(name.into(), b"content".into());
+        gateway.buckets().replace_settings(BUCKET, settings).await
+    };
+    save("s3:acl").await.unwrap();
+    shard.storage[..2].iter().for_each(freeze);
+    let settings = async || keeper.buckets().settings(BUCKET).await;
+    let is_in = async || settings().await.is_ok_and(|it| it.documents.contains_key(document));
+    tokio::select! {
+        saved = save(document) => panic!("it is answered: {saved:?}"),
+        () = eventually("it commits", is_in) => {}
+    }
+    (shard, gateway)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_b_a_mirrors_unconfirmed_place_hides_no_other_setting() {
+    let (_shard, gateway) = with_unconfirmed("mirror-1:place").await;
+    let read = async || gateway.buckets().settings_without_places(BUCKET).await.ok();
+    let shown = eventually_some("the rest is read", read).await;
+    assert_eq!(
+        (shown.revision, Vec::from_iter(shown.documents.into_keys())),
+        (0, vec!["s3:acl".into()])
+    );
+    expect_wait(gateway.buckets().settings(BUCKET), "a rollback could undo the place").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_b_a_read_without_places_shows_no_unconfirmed_setting() {
+    let (shard, gateway) = with_unconfirmed("s3:policy").await;
+    let read = || gateway.buckets().settings_without_places(BUCKET);
+    expect_wait(read(), "a rollback could undo the policy").await;
+    shard.storage[0].signal(Signal::CONT);
+    let has_policy = async || read().await.is_ok_and(|it| it.documents.contains_key("s3:policy"));
+    eventually("it is read", has_policy).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_storage_node_cannot_read_the_key_of_the_tails_or_give_orders() {
     let shard = Shard::start(1, "").await;

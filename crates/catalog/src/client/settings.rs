@@ -1,6 +1,8 @@
 //! A bucket's settings: one record in the root shard, which is replaced by compare-and-swap.
 
+use bytes::Bytes;
 use keelhaul_model::cluster::ExpiryRule;
+use keelhaul_model::mirror::Place;
 use keelhaul_model::object::BucketSettings;
 use prost::Message;
 
@@ -11,7 +13,7 @@ use crate::format::keys::{self, Space};
 use crate::format::records::Bucket;
 use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
-use crate::transport::Proof;
+use crate::transport::{Proof, Query};
 use crate::{Error, Result, format};
 
 impl Buckets<'_> {
@@ -32,6 +34,15 @@ impl Buckets<'_> {
     /// The bucket's documents, revoked URLs and lifecycle rules.
     pub async fn settings(self, bucket: BucketName<'_>) -> Result<BucketSettings> {
         Ok(self.read_settings(bucket, Proof::Usual, &mut self.router.retry()).await?.0)
+    }
+
+    /// The same, less what a mirror's save changes. It can so be read while such a save is unconfirmed.
+    pub async fn settings_without_places(self, bucket: BucketName<'_>) -> Result<BucketSettings> {
+        let keys = keys_of(bucket).into_iter().chain([change_marker(bucket)]);
+        let (query, retry) = (Query::keys(keys).with_incidental(1), &mut self.router.retry());
+        let mut values = self.router.maps.root.shard.read(query, retry).await?.values.into_iter();
+        let values = std::array::from_fn(|_| values.next().flatten());
+        self.decode_settings(bucket, &values).await.map(without_places)
     }
 
     /// Shows `visit` the name and the stored settings of each bucket that has ever had any.
@@ -64,7 +75,10 @@ impl Buckets<'_> {
             return Err(Error::ConditionFailed);
         }
         settings.revision += 1;
-        let writes = vec![Entry::new(Space::Settings.key(&name), Some(&settings))];
+        let mut writes = vec![Entry::new(Space::Settings.key(&name), Some(&settings))];
+        if without_places(settings.clone()) != without_places(current.clone()) {
+            writes.push(Entry::absent(change_marker(bucket)));
+        }
         let needs_room = settings.encoded_len()
             > BucketSettings { revision: settings.revision, ..current }.encoded_len();
         let swap = Swap { checks, writes, needs_room, ..Swap::default() };
@@ -167,15 +181,39 @@ impl Buckets<'_> {
         proof: Proof,
         retry: &mut Retry,
     ) -> Result<(BucketSettings, Vec<Entry>)> {
-        let keys = [Space::Bucket, Space::Settings].map(|space| space.key(&bucket.tuple()));
+        let keys = keys_of(bucket);
         let values = self.router.maps.root.shard.with(proof).values(keys.clone(), retry).await?;
-        let [Some(record), settings] = &values else { return Err(Error::BucketNotFound) };
+        let settings = self.decode_settings(bucket, &values).await?;
+        let checks = keys.into_iter().zip(values).map(|(key, value)| Entry { key, value });
+        Ok((settings, checks.collect()))
+    }
+
+    async fn decode_settings(
+        self,
+        bucket: BucketName<'_>,
+        values: &[Option<Bytes>; 2],
+    ) -> Result<BucketSettings> {
+        let [Some(record), settings] = values else { return Err(Error::BucketNotFound) };
         let mut settings: BucketSettings = format::decode_value(settings)?.unwrap_or_default();
         if !settings.leads_map && (!settings.lifecycle.is_empty() || settings.log_to.is_some()) {
             bucket.upgrade(&mut settings, &*self.router.maps.refresh().await?);
         }
         (settings.feed, settings.leads_map) = (format::decode::<Bucket>(record)?.has_feed, true);
-        let checks = keys.into_iter().zip(values).map(|(key, value)| Entry { key, value });
-        Ok((settings, checks.collect()))
+        Ok(settings)
     }
+}
+
+fn keys_of(bucket: BucketName<'_>) -> [Bytes; 2] {
+    [Space::Bucket, Space::Settings].map(|space| space.key(&bucket.tuple()))
+}
+
+/// A key that never has a value. Every change of more than a mirror's place deletes it, so a read of it
+/// waits until that change is confirmed (P4.b). Whatever else writes settings writes the bucket's record too.
+fn change_marker(bucket: BucketName<'_>) -> Bytes {
+    Space::Settings.suffixed(&bucket.tuple(), b"changed")
+}
+
+fn without_places(mut settings: BucketSettings) -> BucketSettings {
+    settings.documents.retain(|name, _| !name.starts_with(Place::PREFIX));
+    BucketSettings { revision: 0, calls: Vec::new(), ..settings }
 }

@@ -5299,7 +5299,9 @@ type ConfigureBucket struct {
 	// With no change: answer with a BucketStanding. Unless it is empty, it is an earlier one's `lineage` (O-110).
 	StandingSince []byte `protobuf:"bytes,31,opt,name=standing_since,json=standingSince,proto3,oneof" json:"standing_since,omitempty"`
 	// That answer's lineage is to cover every shard, and not only the root. Each must then be up.
-	OfEveryShard  bool `protobuf:"varint,32,opt,name=of_every_shard,json=ofEveryShard,proto3" json:"of_every_shard,omitempty"`
+	OfEveryShard bool `protobuf:"varint,32,opt,name=of_every_shard,json=ofEveryShard,proto3" json:"of_every_shard,omitempty"`
+	// Leave out the mirrors' places and the revision. The answer then waits for no save of a place (O-120).
+	WithoutPlaces bool `protobuf:"varint,33,opt,name=without_places,json=withoutPlaces,proto3" json:"without_places,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5440,6 +5442,13 @@ func (x *ConfigureBucket) GetStandingSince() []byte {
 func (x *ConfigureBucket) GetOfEveryShard() bool {
 	if x != nil {
 		return x.OfEveryShard
+	}
+	return false
+}
+
+func (x *ConfigureBucket) GetWithoutPlaces() bool {
+	if x != nil {
+		return x.WithoutPlaces
 	}
 	return false
 }
@@ -7114,7 +7123,7 @@ const file_object_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
 	"\f_space_bytesB\n" +
 	"\n" +
-	"\b_objects\"\xd1\x06\n" +
+	"\b_objects\"\xf8\x06\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
@@ -7131,7 +7140,8 @@ const file_object_proto_rawDesc = "" +
 	"\x04call\x18\t \x01(\x06H\x02R\x04call\x88\x01\x01\x12%\n" +
 	"\x0eraise_absences\x18\x1e \x01(\bR\rraiseAbsences\x12*\n" +
 	"\x0estanding_since\x18\x1f \x01(\fH\x03R\rstandingSince\x88\x01\x01\x12$\n" +
-	"\x0eof_every_shard\x18  \x01(\bR\fofEveryShard\x1af\n" +
+	"\x0eof_every_shard\x18  \x01(\bR\fofEveryShard\x12%\n" +
+	"\x0ewithout_places\x18! \x01(\bR\rwithoutPlaces\x1af\n" +
 	"\bDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1f\n" +
