@@ -85,6 +85,8 @@ struct State {
     is_replaced: bool,
     /// A storage node has told of a later revocation, and the root has not answered since.
     has_missed_a_revocation: bool,
+    /// It has been uninformed, and [`Lease::Root`] has not been renewed since.
+    was_uninformed: bool,
     /// The wall clocks of half of the storage nodes had all reached this date by then.
     others_date: (u64, Instant),
 }
@@ -111,6 +113,7 @@ impl Contact {
             terms,
             is_replaced: false,
             has_missed_a_revocation: false,
+            was_uninformed: false,
             others_date: (0, Instant::now()),
         }))
     }
@@ -118,6 +121,8 @@ impl Contact {
     /// Takes note of the answer to a question that was `asked` then.
     pub(crate) fn renew(&self, lease: Lease, asked: Moment) {
         self.0.send_modify(|state| {
+            // Any other answer, even the root's, does not say what has been revoked.
+            state.was_uninformed = state.is_uninformed() && !matches!(lease, Lease::Root);
             let term = &mut state.terms[lease as usize];
             if asked.0 >= term.heard.0 {
                 *term = Term { heard: asked, is_over: false, is_new: false };
@@ -134,8 +139,7 @@ impl Contact {
 
     /// Whether even the streams that are open must stand still, since their tokens may have been revoked.
     pub(crate) fn is_uninformed(&self) -> bool {
-        let state = self.0.borrow();
-        state.is_over(Lease::Root) || state.is_over(Lease::Either) && state.has_missed_a_revocation
+        self.0.borrow().is_uninformed()
     }
 
     /// Comes before each request of a client's, and again before the commit of an upload.
@@ -251,6 +255,12 @@ impl State {
 
     fn is_over(&self, lease: Lease) -> bool {
         self.terms[lease as usize].is_over
+    }
+
+    fn is_uninformed(&self) -> bool {
+        self.was_uninformed
+            || self.is_over(Lease::Root)
+            || self.is_over(Lease::Either) && self.has_missed_a_revocation
     }
 
     /// Whether a request may be served, if that is known. The error is boxed, since every parked

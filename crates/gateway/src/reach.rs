@@ -37,7 +37,7 @@ impl Reachability {
     /// Never returns.
     pub(crate) async fn watch(&self, gateway: &Gateway) {
         let Gateway { catalog, storage, .. } = gateway;
-        let (mut reached_storage, mut is_uninformed) = (true, false);
+        let (mut reached_storage, mut is_untold) = (true, false);
         loop {
             let asked = Moment::now();
             let has_answered = matches!(timeout(PEER_TIMEOUT, catalog.has_map()).await, Ok(Ok(_)));
@@ -45,11 +45,10 @@ impl Reachability {
                 gateway.contact.renew(Lease::Either, asked);
             }
             let reaches_root = has_answered || catalog.reaches_root_leader();
-            let is_untold = !reaches_root && !is_told(gateway);
             // That the root answers does not yet say what has been revoked.
-            is_uninformed = is_untold
-                || gateway.contact.is_uninformed()
-                || is_uninformed && catalog.refresh_map().await.is_err();
+            is_untold = !reaches_root && !is_told(gateway)
+                || is_untold && catalog.refresh_map().await.is_err();
+            let is_uninformed = is_untold || gateway.contact.is_uninformed();
             let map = gateway.maps.borrow().clone();
             gateway.access.set_uninformed(is_uninformed, &map, gateway.node.budget());
             // Links can seem down for a moment when this machine is what stalls.

@@ -110,6 +110,21 @@ fn s_6_a_gateway_that_has_missed_a_revocation_moves_no_byte_for_that_token() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn o_79_other_shards_serve_beyond_the_lease_while_only_the_root_is_down() {
+    expect_service_without_the_root(async |_, _| sleep(Duration::from_secs(115)).await).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_79_other_shards_serve_again_once_only_the_root_is_down() {
+    expect_service_without_the_root(async |cluster, token| {
+        cluster.pause("storage-0");
+        await_doubt(cluster, "gateway-0", token).await;
+        cluster.resume("storage-0");
+    })
+    .await;
+}
+
+/// Kills the root shard, and expects the other to serve once `meanwhile` has ended.
+async fn expect_service_without_the_root(meanwhile: impl AsyncFnOnce(&Cluster, &str)) {
     let cluster = Cluster::builder().gateways(2).storage(3).catalog_shards(2).start();
     let farm = Farm::on(cluster, |_| {}).await;
     let (cluster, token) = (&farm.cluster, mint(&farm.cluster, &[]));
@@ -122,6 +137,6 @@ async fn o_79_other_shards_serve_beyond_the_lease_while_only_the_root_is_down() 
     eventually("it serves", is_served).await;
 
     ROOT.iter().for_each(|member| cluster.kill(member));
-    sleep(Duration::from_secs(115)).await;
+    meanwhile(cluster, &token).await;
     eventually("it still serves", is_served).await;
 }
