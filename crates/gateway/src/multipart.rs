@@ -156,7 +156,7 @@ async fn join(
 ) -> Result<Written, Error> {
     validate::object_size(whole.size)?;
     let wanted = PartSet(complete.parts.clone());
-    let (_memory, most) = memory_for_parts(call, MAX_LIST_PARTS);
+    let (memory, most) = memory_for_parts(call, MAX_LIST_PARTS);
     let mut assembly = call.catalog().multiparts().assemble(upload).await?;
     let _naming = call.gateway.unnamed.begin();
     let manifests = Upload { id, owner: write.owner(), salt: 0 };
@@ -180,6 +180,7 @@ async fn join(
             joiner.push(part.layout).await?;
         }
     }
+    drop(memory);
     if missing > 0 {
         return Err(Error::new(ErrorKind::PartMismatch, format!("{missing} are missing")));
     } else if sum != whole {

@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use keelhaul_client::{ListOptions, MultipartId, MultipartInfo, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
@@ -173,6 +174,33 @@ async fn p5_l_a_gateways_whole_process_stays_within_its_memory() {
     let peak = status_bytes(farm.cluster.node("gateway-0").pid.unwrap(), "VmHWM:").unwrap();
     println!("it has held {} MiB", peak / MIB);
     assert!(peak <= memory);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_completion_does_not_keep_the_memory_for_its_parts_through_its_commit() {
+    let farm = farm(128 * MIB).await;
+    let (client, cluster) = (&farm.client, &farm.cluster);
+    let mut uploads = Vec::new();
+    for name in 0..16 {
+        let client = client.with_timeout(Duration::from_secs(300));
+        let upload =
+            client.create_multipart(BUCKET, &name.to_string(), Default::default()).await.unwrap();
+        uploads.push(([upload.put_part(1, random_bytes(1, KIB), None).await.unwrap()], upload));
+    }
+    let held = || cluster.metric("gateway-0", "keelhaul_memory_overhead_bytes") as usize;
+    let before = held();
+    // No commit can be confirmed.
+    cluster.names("storage").iter().for_each(|node| cluster.pause(node));
+    let complete = uploads.iter().map(|(parts, it)| it.complete(parts, Default::default()));
+    let watch = async {
+        // Time for them to take it. If they are slower, the test only proves less.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        eventually("their memory is free", async || held() < before + 8 * MIB).await;
+    };
+    tokio::select! {
+        completed = join_all(complete) => panic!("they are answered: {completed:?}"),
+        () = watch => {}
+    }
 }
 
 #[test]

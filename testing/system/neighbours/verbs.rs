@@ -120,7 +120,10 @@ impl Begun {
             match self.verb {
                 Operation::Put(_) => self.stream.end(PutEnd::default().encode_to_vec().into()),
                 Operation::AdminApply(_) => {
-                    let roster = fs::read(scene.farm.cluster.dir().join("roster.json")).unwrap();
+                    let mut roster =
+                        fs::read(scene.farm.cluster.dir().join("roster.json")).unwrap();
+                    // More than its request has paid for.
+                    roster.resize(100 << 10, b' ');
                     document::send(&self.stream, &roster).await?;
                     self.stream.end(Bytes::new());
                 }
