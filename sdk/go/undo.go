@@ -19,6 +19,8 @@ const (
 	// plannedNames are listed before any is changed. Until a name has been listed, only the gateways'
 	// clocks can show that it was written after the undo began.
 	plannedNames = 1 << 20
+	// slowPage is when a first page may have been held up on its way, so the gateway's clock is read again.
+	slowPage = 100 * time.Millisecond
 )
 
 // UndoOptions says what to go back to: exactly one of Version, Ago and Time.
@@ -59,6 +61,7 @@ type Undone struct {
 // bytes, deletes no newer name, and may safely be repeated. After an error, some names may be done.
 func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOptions) (map[UndoOutcome]int, error) {
 	u := &undo{client: c, bucket: bucket, UndoOptions: *orDefault(options), counts: map[UndoOutcome]int{}}
+	began := time.Now()
 	refuse := func(code Code, reason string) (map[UndoOutcome]int, error) {
 		return nil, &Error{Op: "undo", Bucket: bucket, Name: name, Err: fmt.Errorf("%w: %s", code, reason)}
 	}
@@ -73,11 +76,16 @@ func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOpt
 	if it := cmp.Or(settings.PendingVersioning, settings.Versioning); it == nil || it.Suspended {
 		return refuse(ErrInvalid, "the bucket keeps no old versions; an undo needs that turned on")
 	}
+	asked := time.Now()
 	for page, err := range c.versionPages(ctx, bucket, name, !u.Prefix) {
+		took := time.Since(asked)
+		if err == nil && u.beganMs == 0 {
+			err = u.dateStart(ctx, name, page, began, asked)
+		}
 		if err != nil {
 			return u.counts, err
 		}
-		if doubt := u.plan(page); doubt != "" {
+		if doubt := u.plan(page, took); doubt != "" {
 			_, err := refuse(ErrInvalid, doubt)
 			return u.counts, err
 		}
@@ -90,6 +98,7 @@ func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOpt
 		if isLast {
 			break
 		}
+		asked = time.Now()
 	}
 	if u.Version != 0 && len(u.counts) == 0 {
 		return refuse(ErrVersionGone, "the name has no such version")
@@ -107,8 +116,10 @@ type undo struct {
 	bucket string
 	counts map[UndoOutcome]int
 	steps  []undoStep
-	// beganMs is the gateway's clock at the first page.
+	// beganMs is the gateway's clock when the undo began, or a little later.
 	beganMs uint64
+	// hasListed says that a page has been planned.
+	hasListed bool
 	// name is being listed. latest is its object or marker, until the wanted version has been found.
 	name   string
 	latest *pb.ObjectInfo
@@ -132,16 +143,31 @@ type undoStep struct {
 	isCopy bool
 }
 
+// dateStart finds beganMs by the first page, which has just come.
+func (u *undo) dateStart(ctx context.Context, name string, page *pb.VersionPage, began, asked time.Time) error {
+	startBy := func(page *pb.VersionPage) uint64 { return page.TimeMs - uint64(asked.Sub(began).Milliseconds()) }
+	if u.beganMs = startBy(page); time.Since(asked) > slowPage {
+		asked = time.Now()
+		for again, err := range u.client.versionPages(ctx, u.bucket, name, !u.Prefix) {
+			if err == nil {
+				u.beganMs = min(u.beganMs, startBy(again))
+			}
+			return err
+		}
+	}
+	return nil
+}
+
 // plan stops, and says why, if two servers' clocks disagree on whether a version came before the time.
-func (u *undo) plan(page *pb.VersionPage) (doubt string) {
-	isFirst := u.beganMs == 0 // it shows how things were at the start, whatever the clocks say
-	if u.beganMs = cmp.Or(u.beganMs, page.TimeMs); u.Ago != 0 {
-		u.Time = time.UnixMilli(int64(u.beganMs)).Add(-u.Ago)
+func (u *undo) plan(page *pb.VersionPage, took time.Duration) (doubt string) {
+	defer func() { u.hasListed = true }()
+	if !u.hasListed && u.Ago != 0 {
+		u.Time = time.UnixMilli(int64(page.TimeMs)).Add(-u.Ago)
 	}
 	for _, entry := range page.Entries {
 		isLatest := entry.Name != u.name
 		if isLatest {
-			u.doubt, u.isNewer = "", !isFirst && writtenMs(entry.Object, page) > u.beganMs
+			u.doubt, u.isNewer = "", u.isWrittenMeanwhile(entry.Object, page, took)
 			u.putBack, u.isWritten = map[uint64]bool{}, entry.ReplacedMs == nil && !entry.Marker && entry.Object.GetRestoredFrom() == 0
 			if u.name, u.latest = entry.Name, entry.Object; entry.ReplacedMs != nil {
 				u.latest = &pb.ObjectInfo{}
@@ -177,12 +203,17 @@ func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 	return ""
 }
 
-// writtenMs takes a date after that of its page for one of a gateway whose clock is ahead.
-func writtenMs(info *pb.ObjectInfo, page *pb.VersionPage) uint64 {
-	if info.GetModifiedMs() > page.TimeMs {
-		return cmp.Or(info.GetPast().GetCommittedMs(), info.ModifiedMs)
+// isWrittenMeanwhile goes by the clock of the page's gateway, and by the cluster's others if those are behind.
+func (u *undo) isWrittenMeanwhile(info *pb.ObjectInfo, page *pb.VersionPage, took time.Duration) bool {
+	endedMs := page.TimeMs + uint64(took.Milliseconds()) + 1
+	isWithin := func(ms uint64) bool { return u.beganMs < ms && ms <= endedMs }
+	dateMs := info.GetModifiedMs()
+	committedMs := cmp.Or(info.GetPast().GetCommittedMs(), dateMs)
+	if isWithin(dateMs) || isWithin(dateMs+page.LeadMs) || isWithin(committedMs) || isWithin(committedMs+page.LeadMs) {
+		return true
 	}
-	return info.GetModifiedMs()
+	// A later date is that of a gateway whose clock is ahead.
+	return u.hasListed && dateMs > endedMs && committedMs > u.beganMs
 }
 
 func (u *undo) wants(entry *pb.VersionEntry) bool {

@@ -1,6 +1,7 @@
 package keelhaul
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -12,13 +13,33 @@ func TestAnUndoDoesNotTakeAFastClockForALaterWrite(t *testing.T) {
 		beganMs, committedMs uint64
 		want                 UndoOutcome
 	}{{0, 0, Restored}, {5000, 4000, Restored}, {5000, 5500, WrittenMeanwhile}} {
-		u := &undo{UndoOptions: UndoOptions{Version: 1}, beganMs: c.beganMs}
+		u := &undo{UndoOptions: UndoOptions{Version: 1}, beganMs: cmp.Or(c.beganMs, 6000), hasListed: c.beganMs != 0}
 		u.plan(&pb.VersionPage{TimeMs: 6000, Entries: []*pb.VersionEntry{
 			{Name: "a", Object: &pb.ObjectInfo{Version: 2, ModifiedMs: 30000, Past: &pb.Past{CommittedMs: &c.committedMs}}},
 			{Name: "a", Object: &pb.ObjectInfo{Version: 1}, ReplacedMs: new(uint64(30000))},
-		}})
+		}}, 0)
 		if got := u.steps[0].Outcome; got != c.want {
 			t.Errorf("%v: %v", c, got)
+		}
+	}
+}
+
+func TestAnUndoSparesWhatWasWrittenSinceItBegan(t *testing.T) {
+	for _, c := range []struct {
+		modifiedMs, leadMs uint64
+		want               UndoOutcome
+	}{{49_900, 0, Restored}, {50_100, 0, WrittenMeanwhile}, {29_900, 20_000, Restored}, {30_100, 20_000, WrittenMeanwhile}} {
+		page := &pb.VersionPage{TimeMs: 51_000, LeadMs: c.leadMs, Entries: []*pb.VersionEntry{
+			{Name: "a", Object: &pb.ObjectInfo{Version: 2, ModifiedMs: c.modifiedMs}},
+			{Name: "a", Object: &pb.ObjectInfo{Version: 1}, ReplacedMs: &c.modifiedMs},
+		}}
+		// It began a second before it asked for this page, which has taken no time.
+		u, asked := &undo{UndoOptions: UndoOptions{Version: 1}}, time.Now().Add(time.Hour)
+		if err := u.dateStart(t.Context(), "a", page, asked.Add(-time.Second), asked); err != nil {
+			t.Fatal(err)
+		}
+		if u.plan(page, 0); u.steps[0].Outcome != c.want {
+			t.Errorf("%v: %v", c, u.steps[0].Outcome)
 		}
 	}
 }
@@ -41,7 +62,7 @@ func TestADoubtfulDateStopsAnUndoOnlyWhereItDecides(t *testing.T) {
 			page.Entries = append(page.Entries, &pb.VersionEntry{Name: "a", Object: info})
 		}
 		u := &undo{UndoOptions: UndoOptions{Time: time.UnixMilli(then)}}
-		if doubt := u.plan(page); (doubt != "") != c.isRefused {
+		if doubt := u.plan(page, 0); (doubt != "") != c.isRefused {
 			t.Errorf("%v: %q", c.dates, doubt)
 		}
 	}

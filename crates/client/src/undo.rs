@@ -4,12 +4,12 @@
 //! has not changed since it was listed. No bytes move, and what an undo replaces is kept like any version.
 
 use std::collections::HashSet;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::stream::{self, BoxStream, Fuse};
 use futures::{Stream, StreamExt, TryStreamExt};
+use tokio::time::Instant;
 
 use crate::{
     Client, Error, ErrorKind, ObjectInfo, Result, SetOptions, VersionEntry, VersionOptions,
@@ -22,6 +22,9 @@ const PARALLEL_SETS: usize = 256;
 /// So many names are planned before any is changed, at about 100 bytes each. Until a name has been
 /// listed, only the gateways' clocks can show that it was written after the undo began.
 const PLANNED_NAMES: usize = 1 << 20;
+
+/// A first page that takes longer may have been held up on its way to the gateway, whose clock is then read again.
+const SLOW_PAGE: Duration = Duration::from_millis(100);
 
 /// The state to go back to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,12 +88,22 @@ impl Client {
         bucket: &str,
         options: UndoOptions,
     ) -> impl Stream<Item = Result<Undone>> + Send + use<> {
+        self.undo_as_of(Instant::now().into_std(), bucket, options)
+    }
+
+    /// The same, as a part of a job that `began` earlier. What has been written since is left alone.
+    pub fn undo_as_of(
+        &self,
+        began: std::time::Instant,
+        bucket: &str,
+        options: UndoOptions,
+    ) -> impl Stream<Item = Result<Undone>> + Send + use<> {
         let (client, bucket, dry_run) = (self.clone(), bucket.to_owned(), options.dry_run);
         let overwritten = Arc::<OnceLock<String>>::default();
         let planner = stream::once(Planner::start(
             client.clone(),
             bucket.clone(),
-            options,
+            (options, began.into()),
             overwritten.clone(),
         ));
         let plans = planner.map_ok(|it| stream::try_unfold(it, Planner::next_steps)).try_flatten();
@@ -111,11 +124,31 @@ fn spared(name: &str) -> Error {
     Error::new(ErrorKind::ConditionFailed, reason)
 }
 
-/// `meanwhile` ends at the page that lists it. A later date is that of a gateway whose clock is ahead.
-fn is_written_in(meanwhile: &Range<u64>, info: &ObjectInfo) -> bool {
-    let committed_ms = info.past.as_ref().and_then(|it| it.committed_ms);
-    committed_ms.filter(|_| info.modified_ms > meanwhile.end).unwrap_or(info.modified_ms)
-        > meanwhile.start
+/// The time from an undo's start until a page of its list came, by the clock of that page's gateway.
+struct Meanwhile {
+    began_ms: u64,
+    ended_ms: u64,
+    /// How far that clock is ahead of the cluster's others.
+    lead_ms: u64,
+    is_first_page: bool,
+}
+
+impl Meanwhile {
+    fn has(&self, info: &ObjectInfo) -> bool {
+        let Self { began_ms, ended_ms, lead_ms, is_first_page } = *self;
+        let committed_ms = info.past.as_ref().and_then(|it| it.committed_ms);
+        let is_within = |ms: u64| began_ms < ms && ms <= ended_ms;
+        // A later date is that of a gateway whose clock is ahead.
+        let date_ms =
+            committed_ms.filter(|_| info.modified_ms > ended_ms).unwrap_or(info.modified_ms);
+        let mut dates = committed_ms.into_iter().chain([info.modified_ms]);
+        dates.any(|ms| is_within(ms) || is_within(ms.saturating_add(lead_ms)))
+            || !is_first_page && date_ms > began_ms
+    }
+}
+
+fn milliseconds(time: Duration) -> u64 {
+    time.as_millis().try_into().unwrap_or(u64::MAX)
 }
 
 struct Step {
@@ -158,8 +191,11 @@ impl Step {
 
 struct Planner {
     pages: Fuse<BoxStream<'static, Result<VersionPage>>>,
+    /// A page that is asked for only to read the gateway's clock.
+    first_entry: BoxStream<'static, Result<VersionPage>>,
     to: UndoTo,
-    /// The gateway's clock at the first page.
+    began: Instant,
+    /// The gateway's clock then, or a little later, once a page has shown it.
     began_ms: Option<u64>,
     /// The name whose versions are being listed.
     name: String,
@@ -181,7 +217,7 @@ impl Planner {
     async fn start(
         client: Client,
         bucket: String,
-        options: UndoOptions,
+        (options, began): (UndoOptions, Instant),
         overwritten: Arc<OnceLock<String>>,
     ) -> Result<Self> {
         let UndoOptions { name: prefix, recursive, to, .. } = options;
@@ -197,10 +233,14 @@ impl Planner {
             return Err(Error::new(ErrorKind::Invalid, reason));
         }
         let options = VersionOptions { prefix, exact: !recursive, ..VersionOptions::default() };
+        let first_entry =
+            client.version_pages(&bucket, VersionOptions { limit: 1, ..options.clone() }).boxed();
         let pages = client.version_pages(&bucket, options).boxed().fuse();
         Ok(Self {
             pages,
+            first_entry,
             to,
+            began,
             began_ms: None,
             name: String::new(),
             latest: None,
@@ -217,18 +257,16 @@ impl Planner {
         let mut steps = Vec::new();
         while steps.len() < PLANNED_NAMES
             && (self.recursive || !self.has_planned)
+            && let asked = Instant::now()
             && let Some(page) = self.pages.try_next().await?
         {
-            // The first page shows how things were at the start, whatever the clocks say.
-            let meanwhile = self.began_ms.map(|began_ms| began_ms..page.time_ms);
-            let began_ms = *self.began_ms.get_or_insert(page.time_ms);
+            let meanwhile = self.meanwhile(&page, asked).await?;
             if let UndoTo::Ago(time) = self.to {
-                let ago_ms = time.as_millis().try_into().unwrap_or(u64::MAX);
-                self.to = UndoTo::Time(began_ms.saturating_sub(ago_ms));
+                self.to = UndoTo::Time(page.time_ms.saturating_sub(milliseconds(time)));
             }
             for entry in page.entries {
                 self.expect_no_doubt(&entry)?;
-                steps.extend(self.consider(entry, meanwhile.as_ref()));
+                steps.extend(self.consider(entry, &meanwhile));
             }
             self.has_planned |= !steps.is_empty();
         }
@@ -236,6 +274,25 @@ impl Planner {
             return Err(Error::new(ErrorKind::VersionGone, "the name has no such version"));
         }
         Ok((!steps.is_empty()).then_some((steps, self)))
+    }
+
+    /// For a page that has just come.
+    async fn meanwhile(&mut self, page: &VersionPage, asked: Instant) -> Result<Meanwhile> {
+        let (took, is_first_page, began) = (asked.elapsed(), self.began_ms.is_none(), self.began);
+        let start_by = |page: &VersionPage, asked: Instant| {
+            page.time_ms.saturating_sub(milliseconds(asked - began))
+        };
+        let mut began_ms = self.began_ms.unwrap_or(start_by(page, asked));
+        if is_first_page
+            && took > SLOW_PAGE
+            && let asked = Instant::now()
+            && let Some(again) = self.first_entry.try_next().await?
+        {
+            began_ms = began_ms.min(start_by(&again, asked));
+        }
+        self.began_ms = Some(began_ms);
+        let ended_ms = page.time_ms.saturating_add(milliseconds(took) + 1);
+        Ok(Meanwhile { began_ms, ended_ms, lead_ms: page.lead_ms, is_first_page })
     }
 
     /// Fails if what is to be done about a name depends on a date that is in doubt.
@@ -267,12 +324,12 @@ impl Planner {
     }
 
     /// The step for its name, if `entry` is the version to go back to.
-    fn consider(&mut self, entry: VersionEntry, meanwhile: Option<&Range<u64>>) -> Option<Step> {
+    fn consider(&mut self, entry: VersionEntry, meanwhile: &Meanwhile) -> Option<Step> {
         let VersionEntry { name, object, marker, replaced_ms } = entry;
         let info = object?;
         if name != self.name {
             self.name.clone_from(&name);
-            self.is_newer = meanwhile.is_some_and(|it| is_written_in(it, &info));
+            self.is_newer = meanwhile.has(&info);
             self.latest =
                 Some(if replaced_ms.is_none() { info.clone() } else { ObjectInfo::default() });
             let is_written = replaced_ms.is_none() && !marker && info.restored_from == 0;

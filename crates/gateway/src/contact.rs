@@ -89,6 +89,8 @@ struct State {
     was_uninformed: bool,
     /// The wall clocks of half of the storage nodes had all reached this date by then.
     others_date: (u64, Instant),
+    /// None of those clocks had passed this date by then.
+    others_latest: (u64, Instant),
 }
 
 #[derive(Clone, Copy)]
@@ -115,6 +117,7 @@ impl Contact {
             has_missed_a_revocation: false,
             was_uninformed: false,
             others_date: (0, Instant::now()),
+            others_latest: (u64::MAX, Instant::now()),
         }))
     }
 
@@ -135,6 +138,13 @@ impl Contact {
     pub(crate) fn others_date_ms(&self) -> u64 {
         let (date_ms, at) = self.0.borrow().others_date;
         date_ms.saturating_add(at.elapsed().as_millis() as u64)
+    }
+
+    /// How far this gateway's clock is surely ahead of those of half of the storage nodes.
+    pub(crate) fn lead_ms(&self) -> u64 {
+        let (date_ms, at) = self.0.borrow().others_latest;
+        // Both dates and the time since were rounded down.
+        now_ms().saturating_sub(date_ms.saturating_add(at.elapsed().as_millis() as u64 + 2))
     }
 
     /// Whether even the streams that are open must stand still, since their tokens may have been revoked.
@@ -301,14 +311,18 @@ async fn enough_serve(
         }
     };
     let mut answers = stream::iter(0..all.len()).map(ask).buffer_unordered(PARALLEL_QUESTIONS);
-    let (mut heard, mut earliest_ms) = (Vec::new(), u64::MAX);
+    let (mut heard, mut earliest_ms, mut latest_ms) = (Vec::new(), u64::MAX, 0);
+    let asked = Instant::now();
     while let Some(answer) = answers.next().await {
         let Some((at, date_ms)) = answer else { continue };
         heard.push(all[at]);
-        earliest_ms = earliest_ms.min(date_ms);
+        (earliest_ms, latest_ms) = (earliest_ms.min(date_ms), latest_ms.max(date_ms));
         if suffice(&heard, &all) {
             if heard.len() >= all.len().min(2) {
-                contact.0.send_modify(|state| state.others_date = (earliest_ms, Instant::now()));
+                contact.0.send_modify(|state| {
+                    state.others_date = (earliest_ms, Instant::now());
+                    state.others_latest = (latest_ms, asked);
+                });
             }
             return true;
         }

@@ -1,9 +1,14 @@
 //! Wall clocks that are wrong by hours, against the waits that must not be shortened.
 
 use std::fs;
+use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_client::{Client, Config, DeleteOptions, ErrorKind, Key, PutOptions, RevokedUrl};
+use futures::TryStreamExt;
+use keelhaul_client::{
+    Client, Config, DeleteOptions, ErrorKind, Key, PutOptions, RevokedUrl, UndoOptions,
+    UndoOutcome, UndoTo,
+};
 use keelhaul_lab::{Lab, TIMEOUT, wait_until};
 use keelhaul_model::now_ms;
 
@@ -161,6 +166,24 @@ fn o_137_an_undo_refuses_a_time_on_which_a_gateway_and_a_shard_disagree() {
         assert!(user.holds("name", &"good".into()));
         lab.run(&["undo", &format!("{url}/name"), "--version=1"]);
         assert!(user.holds("name", &"draft".into()));
+    });
+}
+
+#[test]
+fn v_d_an_undo_through_a_gateway_whose_clock_is_ahead_spares_a_newer_write() {
+    Lab::run(small(1), |lab| {
+        let user = User::of(lab);
+        lab.run(&["bucket", "set", &format!("kh://{BUCKET}"), "--keep-old=30d"]);
+        user.put("name", &"good".into(), TIMEOUT).unwrap();
+        let (name, to) = ("name".into(), UndoTo::Version(1));
+        let undo =
+            user.client.undo(BUCKET, UndoOptions { name, to, recursive: false, dry_run: false });
+        // It can date its start only to within a few round trips.
+        std::thread::sleep(Duration::from_secs(3));
+        user.put("name", &"newer".into(), TIMEOUT).unwrap();
+        skew_all(lab, &["gateway"], 600_000);
+        let steps: Vec<_> = user.runtime.block_on(undo.try_collect()).unwrap();
+        assert_eq!(steps[0].outcome, UndoOutcome::Changed);
     });
 }
 

@@ -105,6 +105,21 @@ async fn v_d_an_undo_never_overwrites_a_write_that_is_made_meanwhile() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn v_d_an_undo_spares_a_write_that_comes_before_its_first_page() {
+    let farm = &keeping(Farm::single().await).await;
+    farm.put("a", &"old".into()).await;
+    let then = moment().await;
+    farm.put("a", &"mistake".into()).await;
+    let undo = farm.client.undo(BUCKET, under("", then));
+    // It can date its start only to within a page's round trip.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    farm.put("a", &"meanwhile".into()).await;
+    let steps: Vec<Undone> = undo.try_collect().await.unwrap();
+    assert_eq!(steps[0].outcome, UndoOutcome::Changed);
+    farm.assert_holds("a", b"meanwhile").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn o_134_a_set_changes_only_what_it_is_given_and_takes_effect_once() {
     let (farm, body) = (Farm::single().await, random_bytes(1, MIB));
     let (client, written) = (&farm.client, farm.put("a", &body).await);

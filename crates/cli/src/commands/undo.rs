@@ -1,7 +1,7 @@
 //! `keelhaul undo`: puts objects back as they were.
 
 use std::pin::pin;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::ArgGroup;
@@ -51,6 +51,7 @@ struct Tally {
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
+    let began = Instant::now();
     let (url, client) = (&args.url, args.cluster.connect()?);
     ensure!(args.recursive || !url.name.is_empty(), "{url} is a bucket: use -r");
     let to = args.version.map(UndoTo::Version).or(args.since).context("--since is missing")?;
@@ -63,7 +64,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let bar = ProgressBar::new_spinner().with_message("the list of versions");
     bar.enable_steady_tick(Duration::from_millis(100));
     bar.set_style(ProgressStyle::with_template("{spinner} {human_pos} names, at {msg}")?);
-    let tally = undo(&client, &args, to, &bar).await;
+    let tally = undo(&client, &args, (to, began), &bar).await;
     bar.finish_and_clear();
 
     let tally = tally.with_context(|| url.clone())?;
@@ -117,12 +118,13 @@ async fn prepare(client: &Client, url: &Url, to: UndoTo) -> anyhow::Result<UndoT
 async fn undo(
     client: &Client,
     args: &Args,
-    to: UndoTo,
+    (to, began): (UndoTo, Instant),
     bar: &ProgressBar,
 ) -> anyhow::Result<Tally> {
     let (url, dry_run) = (&args.url, args.dry_run);
-    let undo =
-        |name, recursive| client.undo(&url.bucket, UndoOptions { name, recursive, to, dry_run });
+    let undo = |name, recursive| {
+        client.undo_as_of(began, &url.bucket, UndoOptions { name, recursive, to, dry_run })
+    };
     // Lines are printed together, since the bar is drawn again after each print.
     let mut batches = pin!(url.covered(client, args.recursive, undo).ready_chunks(1000));
     let mut tally = Tally::default();
