@@ -73,6 +73,15 @@ impl Objects<'_> {
         name: &str,
         version: Version,
     ) -> Result<()> {
+        // This comes first, since a note cannot be read while its last renewal is unconfirmed.
+        self.renew_note(bucket, name, version).await?;
+        match self.discarded(bucket, name, version).await?.map(|it| Version(it.info.version)) {
+            Some(later) if later != version => self.renew_note(bucket, name, later).await,
+            _ => Ok(()),
+        }
+    }
+
+    async fn renew_note(self, bucket: BucketName<'_>, name: &str, version: Version) -> Result<()> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let (_, position) = buckets.locate(bucket, name, retry).await?;

@@ -81,13 +81,38 @@ impl Objects<'_> {
         if nearby.listed(version.0).is_none() && (nearby.discarded.is_none() || nearby.is_shared) {
             nearby = self.nearby(bucket, name, version.0, true).await?;
         }
-        let found = nearby.object(version.0).ok().or(nearby.discarded);
+        let mut found = nearby.object(version.0).ok().or(nearby.discarded);
+        if found.is_none() {
+            found = self.discarded(bucket, name, version).await?;
+        }
         let mut object = found.ok_or(Error::VersionGone)?;
         if object.info.id() != version.0 {
             // A download goes on under the number with which it began.
             object.info.version = version.0;
         }
         Ok(object)
+    }
+
+    /// The discarded version that has had this number. Its note is under that, or under a later one of its own.
+    pub(super) async fn discarded(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        version: Version,
+    ) -> Result<Option<Object>> {
+        let buckets = self.0.buckets();
+        let retry = &mut buckets.router.retry();
+        let (bucket, at) = buckets.locate(bucket, name, retry).await?;
+        let [from, until] = [version, Version(u64::MAX)].map(|it| at.garbage(Note::Version(it)));
+        let query = |range: &Range| Query {
+            keys: vec![keys::generation(&range.start, bucket.id)],
+            ..Query::span(from.clone(), keys::just_after(&until).into(), Some(1))
+        };
+        let (.., answer) =
+            buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;
+        let note = answer.rows.first().map(|(_, value)| decode(value)).transpose()?;
+        let object = of_this_bucket(note, &answer.values[0])?.and_then(object_of);
+        Ok(object.filter(|it| it.info.answers_to(version.0)))
     }
 
     /// A version that is current or kept (O-132).
@@ -221,16 +246,27 @@ impl Objects<'_> {
             Some(record) => Some(Kept { record, is_marker: false, replaced: None }),
             None => answer.values.get(4).map_or(Ok(None), decode_value)?,
         };
-        let note = decode_value::<GarbageRecord>(&answer.values[2])?;
-        let generation = decode_value::<Counter>(&answer.values[3])?.unwrap_or_default().value;
-        let note = note.filter(|note| note.generation.is_none_or(|it| it == generation));
+        let note = of_this_bucket(decode_value(&answer.values[2])?, &answer.values[3])?;
         Ok(Nearby {
             is_shared: note.as_ref().is_some_and(|note| note.shared.is_some()),
             latest,
             kept: answer.rows.first().map(|(_, value)| decode(value)).transpose()?,
-            discarded: note.and_then(|note| Some(Object { info: note.info?, layout: note.layout })),
+            discarded: note.and_then(object_of),
         })
     }
+}
+
+/// `note`, unless it is of an earlier bucket of this name than the range's `generation` stands for.
+fn of_this_bucket(
+    note: Option<GarbageRecord>,
+    generation: &Option<bytes::Bytes>,
+) -> Result<Option<GarbageRecord>> {
+    let generation = decode_value::<Counter>(generation)?.unwrap_or_default().value;
+    Ok(note.filter(|note| note.generation.is_none_or(|it| it == generation)))
+}
+
+fn object_of(note: GarbageRecord) -> Option<Object> {
+    Some(Object { info: note.info?, layout: note.layout })
 }
 
 impl Listing for History {

@@ -3,9 +3,11 @@
 use std::time::Duration;
 
 use keelhaul_catalog::{Error, SetRequest, Step};
+use keelhaul_model::Version;
 use keelhaul_model::chunk::Layout;
 use keelhaul_model::object::{Edit, List, ListVersions, Versioning};
 
+use crate::collection::A_WHILE;
 use crate::harness::{BUCKET, Gateway, World, new_key};
 use crate::moves::{advance_to, begin, finish, names};
 use crate::salvage::{salvage, snapshot};
@@ -240,5 +242,31 @@ async fn v_a_a_backup_has_each_version_once_though_they_change_between_its_two_s
     for name in ["a", "b"] {
         assert_eq!(remove(&fresh, name, 1).await, Ok(true));
         assert_eq!(collect(&fresh).await.len(), 1);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_d_a_replaced_version_is_read_and_renewed_by_each_number_that_it_has_had() {
+    let world = World::start().await;
+    let (gateway, edit) = (world.gateway(), Edit { in_place: true, ..Edit::default() });
+    gateway.put("a", new_key(), "earlier").await.unwrap();
+    gateway.put("a", new_key(), "tagged").await.unwrap();
+    for _ in 0..2 {
+        let request = SetRequest { key: new_key(), edit: edit.clone(), ..SetRequest::default() };
+        gateway.objects().set(BUCKET, "a", request).await.unwrap();
+    }
+    collect(&gateway).await;
+    gateway.put("a", new_key(), "later").await.unwrap();
+    let id_of = async |number| {
+        gateway.objects().get_version(BUCKET, "a", Version(number)).await.map(|it| it.info.id())
+    };
+    let notes = async || [world.rows(0, b'g'..b'h').await, world.rows(1, b'g'..b'h').await];
+    assert_eq!(id_of(1).await, Err(Error::VersionGone));
+    for number in 2..=4 {
+        assert_eq!(id_of(number).await, Ok(2));
+        let before = notes().await;
+        world.pass(A_WHILE).await;
+        gateway.objects().renew_version(BUCKET, "a", Version(number)).await.unwrap();
+        assert_ne!(notes().await, before, "{number} renews no note");
     }
 }
