@@ -266,6 +266,7 @@
 - [Transfers outlasted their URL, and strangers displaced signed clients](bugs/access-outlasts-a-url.md).
 - [A change of a bucket's settings stayed half made, or undid a later one](bugs/change-of-settings-was-left-half-made.md).
 - [A completion that lost to an abort was told that parts were missing](bugs/completion-is-told-of-missing-parts-after-an-abort.md).
+- [A completion kept the memory for its parts through its commit](bugs/completion-keeps-memory-through-its-commit.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
 - [An S3 copy onto itself erased tags, or cut a newer put short](bugs/copy-onto-itself-undoes-a-write.md).
 - [AWS's CRT client could not upload in parts with a condition or a checksum](bugs/crt-upload-in-parts-is-refused.md).
@@ -295,6 +296,7 @@
 - [A full gateway refused a large file after its last byte](bugs/full-gateway-refuses-a-completion.md).
 - [A full gateway refused lists of uploads, of buckets and of usage](bugs/full-gateway-refuses-three-kinds-of-list.md).
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
+- [A gateway stayed in doubt until the root returned](bugs/gateway-stays-in-doubt-until-the-root-returns.md).
 - [A gateway that lacked a shard kept its transfers, and ignored quotas](bugs/gateway-that-lacks-a-shard-keeps-its-transfers.md).
 - [A gateway's resident memory passed its budget](bugs/gateways-program-is-outside-its-budget.md).
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
@@ -307,6 +309,7 @@
 - [The keyed removal of a locked version ended as unknown, for ever](bugs/keyed-removal-of-a-locked-version-is-unknown.md).
 - [A resting upload died in a long outage of the root shard](bugs/lapsed-lease-kills-resting-uploads.md).
 - [A large flush was read once for each follower](bugs/large-flush-is-read-once-for-each-follower.md).
+- [A large roster was refused midway](bugs/large-roster-is-refused-midway.md).
 - [The delayed first attempt of an S3 delete erased a newer put](bugs/late-s3-delete-erases-a-newer-put.md).
 - [A malformed lifecycle rule was taken as one that deletes sooner, or everything](bugs/lifecycle-days-and-prefix-misread.md).
 - [A lifecycle rule that an operator had removed came back, and deleted](bugs/lifecycle-rule-had-two-homes.md).
@@ -316,6 +319,7 @@
 - [Metadata as real clients sign, encode and read it was refused](bugs/metadata-outside-ascii-is-refused.md).
 - [A URL said NoSuchBucket after a put in that bucket had succeeded](bugs/missing-bucket-is-remembered.md).
 - [A delete with an empty or misspelt version id removed the current object](bugs/misspelt-version-id-deletes-the-object.md).
+- [A gateway of 64 MiB carried less than one of 63](bugs/more-memory-carries-less.md).
 - [New storage nodes that were not up yet stopped all writes](bugs/nodes-that-never-came-stop-all-writes.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
 - [A download lost its version at a gateway that lacked its shard](bugs/only-gateway-cannot-renew-a-version.md).
@@ -375,6 +379,7 @@
 - [Valid forms were refused, and one that stalled was cut off](bugs/valid-or-stalled-form-is-refused.md).
 - [A list of versions had all its markers first](bugs/versions-are-listed-out-of-order.md).
 - [A revoked token's writes committed after the revocation had succeeded](bugs/write-committed-after-its-revocation.md).
+- [One gateway's wrong clock brought revoked and expired tokens back](bugs/wrong-clock-revives-a-token.md).
 
 ### In the catalog
 
@@ -477,6 +482,7 @@
 - [A gateway gave up writes that were only slow, and their repeats fared worse](bugs/slow-commit-is-given-up-and-sent-again.md).
 - [A short stall of a member's disk stopped its scrub for a long time](bugs/stall-stops-a-members-scrub.md).
 - [Storage nodes vouched for an era that had ended, if the root went back twice](bugs/storage-vouches-for-an-era-that-has-ended.md).
+- [A tagged version had no grace under its earlier numbers](bugs/tagged-version-has-no-grace.md).
 - [A shard of three was down with one member dead and one crashed](bugs/three-down-after-one-crash.md).
 - [A shard of three was down with one member dead and one restarted](bugs/three-down-after-one-restart.md).
 - [Two bad disks of five lost writes](bugs/two-bad-disks-of-five.md).
@@ -662,6 +668,7 @@
 - [Two moves at once replaced each other's file on a drive that ignores case](bugs/two-moves-replace-each-others-file.md).
 - [What a person typed was misread, or was accepted and failed later](bugs/typed-values-are-misread.md).
 - [An undo destroyed the version that it replaced](bugs/undo-destroys-what-is-not-kept.md).
+- [An undo replaced a write that was made while it ran](bugs/undo-replaces-a-newer-write.md).
 - [An undo took a fast clock for a later write](bugs/undo-takes-a-fast-clock-for-a-later-write.md).
 - [One future that was not polled blocked every new operation of a Rust client](bugs/unpolled-waiter-blocks-the-whole-client.md).
 - [`cluster up` waited in vain for nodes that were started under another group](bugs/up-waits-in-vain-for-another-group.md).

@@ -18,7 +18,7 @@ Any code could call `hold` or `charge`, and pass its refusal on with a `?`. [Lon
 | A download's layout and head | After its lookup, and before its head. A get that waits may so be refused after its wait, and is sent again (O-101). |
 | A subscription of a get, a follow or a watch | Before it first waits. |
 | A relay, all its sources, and a follow's head | Before that head. |
-| An operator's roster | 64 KiB on arrival. Any more as it comes, and before any keeper is asked. It is the rest of the request. |
+| An operator's roster | On arrival, by the size that its request gives. An older client gives none, and pays for all beyond 64 KiB as it comes. |
 
 ## Asked for later, and waited for
 

@@ -254,7 +254,10 @@ impl Client {
     /// Tells the cluster which nodes it is to have. `roster` is the JSON that `keelhaul generate`
     /// writes. It takes an admin token, and may safely be repeated.
     pub async fn admin_apply(&self, cluster_id: &str, roster: &[u8]) -> Result<()> {
-        let request = |_| Request::AdminApply(object::AdminApply { cluster_id: cluster_id.into() });
+        let roster_bytes = roster.len().try_into().unwrap_or(u32::MAX);
+        let request = |_| {
+            Request::AdminApply(object::AdminApply { cluster_id: cluster_id.into(), roster_bytes })
+        };
         let mut operation = Operation::change(self);
         loop {
             let exchange = operation.open(&request, Opening::default()).await?;

@@ -29,8 +29,14 @@ use crate::{body, clock, observe, policy, revoking, validate};
 const KEEPER_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_REPORT_BYTES: usize = 2 << 20;
 const VIEW_WORKING_BYTES: u64 = 512 << 10;
-/// So much of a roster, or some 500 nodes, is paid for with its request, which does not give its size.
-pub(crate) const USUAL_ROSTER_BYTES: u64 = 64 << 10;
+/// So much of a roster, or some 500 nodes, is paid for even if its request does not give its size.
+const USUAL_ROSTER_BYTES: usize = 64 << 10;
+
+/// The room that the roster of this request will be received in.
+pub(crate) fn roster_price(request: &AdminApply) -> u64 {
+    (request.roster_bytes as usize).clamp(USUAL_ROSTER_BYTES, MAX_ROSTER_BYTES).next_power_of_two()
+        as u64
+}
 
 pub(crate) async fn status(call: Call<'_>) -> Answer {
     check_token(call)?;
@@ -72,7 +78,7 @@ pub(crate) async fn apply(call: Call<'_>, admission: Admission, request: AdminAp
     if request.cluster_id != node.cluster_id() {
         return Err(Error::new(ErrorKind::Invalid, "that roster is for another cluster"));
     }
-    let prepaid = AtomicU64::new(USUAL_ROSTER_BYTES);
+    let prepaid = AtomicU64::new(roster_price(&request));
     let pay = move |bytes: u64| {
         let covered = bytes.min(prepaid.load(Relaxed));
         prepaid.fetch_sub(covered, Relaxed);

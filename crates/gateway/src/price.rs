@@ -22,6 +22,6 @@ pub(crate) fn of(operation: &Operation) -> u64 {
         List(_) | ListVersions(_) | ListMultiparts(_) | ListBuckets(_) | ListUsage(_) => WORK_BYTES,
         CreateBucket(_) | DeleteBucket(_) | ConfigureBucket(_) => WORK_BYTES,
         AdminStatus(_) | AdminView(_) | AdminPolicy(_) => WORK_BYTES,
-        AdminApply(_) => WORK_BYTES + admin::USUAL_ROSTER_BYTES,
+        AdminApply(it) => WORK_BYTES + admin::roster_price(it),
     }
 }

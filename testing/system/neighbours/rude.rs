@@ -267,9 +267,10 @@ impl Rude {
             "admin-status" => Operation::AdminStatus(AdminStatus {}),
             "admin-view" => Operation::AdminView(AdminView { text: String::new() }),
             "admin-policy" => Operation::AdminPolicy(AdminPolicy::default()),
-            "admin-apply" => {
-                Operation::AdminApply(AdminApply { cluster_id: self.cluster_id.clone() })
-            }
+            "admin-apply" => Operation::AdminApply(AdminApply {
+                cluster_id: self.cluster_id.clone(),
+                roster_bytes: 0,
+            }),
             other => panic!("there is no verb {other}"),
         }
     }

@@ -117,13 +117,12 @@ impl Begun {
 
     async fn finish(self, scene: &Scene) {
         let rest = async {
-            match self.verb {
+            match &self.verb {
                 Operation::Put(_) => self.stream.end(PutEnd::default().encode_to_vec().into()),
-                Operation::AdminApply(_) => {
+                Operation::AdminApply(it) => {
                     let mut roster =
                         fs::read(scene.farm.cluster.dir().join("roster.json")).unwrap();
-                    // More than its request has paid for.
-                    roster.resize(100 << 10, b' ');
+                    roster.resize(roster.len().max(it.roster_bytes as usize), b' ');
                     document::send(&self.stream, &roster).await?;
                     self.stream.end(Bytes::new());
                 }
@@ -154,7 +153,10 @@ async fn every_verb(scene: &Scene, tenant: &str) -> (Connection, Vec<Operation>)
 async fn p5_g_every_verb_that_was_admitted_ends_well_once_its_tenant_has_filled_the_gateway() {
     let scene = Scene::new(3).await;
     let ((connection, verbs), mut begun) = (every_verb(&scene, "default").await, Vec::new());
-    for verb in verbs {
+    for mut verb in verbs {
+        if let Operation::AdminApply(it) = &mut verb {
+            it.roster_bytes = 500 << 10;
+        }
         begun.push(in_time("a slot", Begun::on(&connection, &scene, verb)).await);
     }
     eventually("all are admitted", async || begun.iter().all(Begun::awaits_only_its_client)).await;

@@ -6247,7 +6247,9 @@ func (x *AdminView) GetText() string {
 type AdminApply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Of the cluster that the roster was made for.
-	ClusterId     string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The roster's size, so that it can be paid for before it is sent (O-53).
+	RosterBytes   uint32 `protobuf:"varint,2,opt,name=roster_bytes,json=rosterBytes,proto3" json:"roster_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -6287,6 +6289,13 @@ func (x *AdminApply) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *AdminApply) GetRosterBytes() uint32 {
+	if x != nil {
+		return x.RosterBytes
+	}
+	return 0
 }
 
 // Changes the cluster's policy, or only asks for it. The server's body is a `keelhaul.cluster.Policy`.
@@ -7227,11 +7236,12 @@ const file_object_proto_rawDesc = "" +
 	"\flone_markers\x18\a \x01(\bR\vloneMarkers\"\r\n" +
 	"\vAdminStatus\"\x1f\n" +
 	"\tAdminView\x12\x12\n" +
-	"\x04text\x18\x01 \x01(\tR\x04text\"+\n" +
+	"\x04text\x18\x01 \x01(\tR\x04text\"N\n" +
 	"\n" +
 	"AdminApply\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x01 \x01(\tR\tclusterId\"S\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12!\n" +
+	"\froster_bytes\x18\x02 \x01(\rR\vrosterBytes\"S\n" +
 	"\vAdminPolicy\x12\x16\n" +
 	"\x06change\x18\x01 \x01(\fR\x06change\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x00R\brevision\x88\x01\x01B\v\n" +
