@@ -89,7 +89,7 @@ class OwnGateway(RawCase):
             time.sleep(3)
             tell(signal.SIGSTOP)
             time.sleep(4)
-            return subprocess.run(show, capture_output=True).returncode != 0
+            return subprocess.run(show, check=False, capture_output=True).returncode != 0
 
         self.addCleanup(tell, signal.SIGCONT)
         self.assertTrue(any(is_a_save_waiting() for _ in range(20)))
