@@ -202,6 +202,8 @@ class Interfaces:
 
     async def write_by_command(self, name: str, upload: Upload) -> Any:
         options = ["--live", "--json"] + ["--if-absent"] * (upload.fate == "if-absent")
+        # An empty pipe replaces no bytes unless it is said to be empty.
+        options += ["--size=0"] * (not upload.data)
         async with self.command("cp", "-", f"kh://{self.bucket}/{name}", *options) as process:
             with contextlib.suppress(ConnectionError):
                 async for piece in upload.pieces():
