@@ -245,3 +245,19 @@ fn p1_h_a_node_that_could_not_start_again_is_named() {
     paths.iter().for_each(|it| std::fs::rename(it.with_extension("old"), it).unwrap());
     cluster.wait_healthy();
 }
+
+#[test]
+fn p1_h_a_node_whose_settings_a_start_would_refuse_is_named() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(1));
+    let edit = |node: &str, edit: fn(&mut toml::Table)| {
+        let path = cluster.dir().join("nodes").join(node).join("config.toml");
+        let mut config = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        edit(&mut config);
+        std::fs::write(path, config.to_string()).unwrap();
+    };
+    edit("gateway-0", |it| _ = it.insert("max_streams".into(), 0.into()));
+    edit("storage-0", |it| it["catalog"]["endpoints"] = toml::Value::Array(Vec::new()));
+    cluster.wait_status("both are named", |status| {
+        has_problem(status, "max_streams") && has_problem(status, "catalog.endpoints is empty")
+    });
+}

@@ -11,7 +11,6 @@ use keelhaul_node::config::{self, Override};
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::token::Verifier;
 use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown, machine, next_start};
-use serde::de::DeserializeOwned;
 
 use super::hosting::{self, Front};
 use crate::runtime;
@@ -33,19 +32,12 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
-    let mut config: keelhaul_gateway::Config = config::load(&args.config, &args.set)?;
-    let keelhaul_s3::Host { s3 } = config::load(&args.config, &args.set)?;
-    let front = s3.map(|it| it.resolve(&mut config.node)).transpose()?;
+    let (config, front) = load_gateway(args)?;
     if args.check {
         front.map_or(Ok(()), |it| runtime::block_on(Some(1), super::s3::check(it)))?;
-        config.check().map_err(keelhaul_gateway::Error::Config)?;
-        Verifier::load(&config.token_keys)?;
-        return check(config.node, &config.catalog, Role::Gateway);
+        return check(gateway_node(config)?, Role::Gateway);
     }
-    keep_checking(args, Role::Gateway, |it: keelhaul_gateway::Config| {
-        Verifier::load(&it.token_keys)?;
-        Ok(it.node)
-    });
+    keep_checking(args, Role::Gateway, |args| gateway_node(load_gateway(args)?.0));
     run(config.node.threads, async |shutdown| {
         let config = config.less_program();
         let (node, catalog) = start(&config.node, &config.catalog, Role::Gateway).await?;
@@ -59,15 +51,32 @@ pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
     })
 }
 
+fn load_gateway(
+    args: &Args,
+) -> anyhow::Result<(keelhaul_gateway::Config, Option<keelhaul_s3::Config>)> {
+    let mut config: keelhaul_gateway::Config = config::load(&args.config, &args.set)?;
+    let keelhaul_s3::Host { s3 } = config::load(&args.config, &args.set)?;
+    let front = s3.map(|it| it.resolve(&mut config.node)).transpose()?;
+    Ok((config, front))
+}
+
+fn gateway_node(config: keelhaul_gateway::Config) -> anyhow::Result<Config> {
+    config.check().map_err(keelhaul_gateway::Error::Config)?;
+    Verifier::load(&config.token_keys)?;
+    check_endpoints(&config.catalog).map(|()| config.node)
+}
+
 pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
-    let config: keelhaul_storage::Config = config::load(&args.config, &args.set)?;
-    if args.check {
+    let node = |args: &Args| {
+        let config: keelhaul_storage::Config = config::load(&args.config, &args.set)?;
         config.check()?;
-        return check(config.node, &config.catalog, Role::Storage);
+        check_endpoints(&config.catalog).map(|()| config.node)
+    };
+    if args.check {
+        return check(node(args)?, Role::Storage);
     }
-    keep_checking(args, Role::Storage, |it: keelhaul_storage::Config| {
-        Ok(it.check().map(|()| it.node)?)
-    });
+    keep_checking(args, Role::Storage, node);
+    let config: keelhaul_storage::Config = config::load(&args.config, &args.set)?;
     run(config.node.threads, async |shutdown| Ok(keelhaul_storage::run(config, shutdown).await?))
 }
 
@@ -75,10 +84,13 @@ pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
     let config: keelhaul_keeper::Config = config::load(&args.config, &args.set)?;
     check_addresses(&config.roster).context("roster")?;
     if args.check {
-        return check(config.node, &config.catalog, Role::Keeper);
+        check_endpoints(&config.catalog)?;
+        return check(config.node, Role::Keeper);
     }
-    keep_checking(args, Role::Keeper, |it: keelhaul_keeper::Config| {
-        Ok(check_addresses(&it.roster).map(|()| it.node)?)
+    keep_checking(args, Role::Keeper, |args| {
+        let config: keelhaul_keeper::Config = config::load(&args.config, &args.set)?;
+        check_addresses(&config.roster)?;
+        check_endpoints(&config.catalog).map(|()| config.node)
     });
     run(config.node.threads, async |shutdown| {
         let (node, catalog) = start(&config.node, &config.catalog, Role::Keeper).await?;
@@ -94,12 +106,10 @@ pub(crate) fn catalog(args: &Args, create: bool) -> anyhow::Result<()> {
     }
     if args.check {
         config.check()?;
-        let node = Config { metrics: None, ..config.node };
-        let start = async { Ok(Node::start(&node, Role::Catalog).await.map(drop)?) };
-        return runtime::block_on(Some(1), start);
+        return check(config.node, Role::Catalog);
     }
-    keep_checking(args, Role::Catalog, |it: keelhaul_shard::Config| {
-        let it = it.less_program()?;
+    keep_checking(args, Role::Catalog, |args| {
+        let it = config::load::<keelhaul_shard::Config>(&args.config, &args.set)?.less_program()?;
         Ok(it.check().map(|_| it.node)?)
     });
     let threads = config.node.threads.unwrap_or_else(|| machine::cores().min(CATALOG_THREADS));
@@ -109,16 +119,11 @@ pub(crate) fn catalog(args: &Args, create: bool) -> anyhow::Result<()> {
 }
 
 /// Has the status show it if the config, or the keys that it names, stop being good for a start.
-fn keep_checking<T: DeserializeOwned + 'static>(
-    args: &Args,
-    role: Role,
-    check: fn(T) -> anyhow::Result<Config>,
-) {
-    let Args { config: path, set, .. } = args.clone();
+fn keep_checking(args: &Args, role: Role, node: fn(&Args) -> anyhow::Result<Config>) {
     // A pipe can be read only once.
-    if path.is_file() {
-        let check =
-            move || anyhow::Ok(Node::check_credentials(&check(config::load(&path, &set)?)?, role)?);
+    if args.config.is_file() {
+        let args = args.clone();
+        let check = move || anyhow::Ok(Node::check_credentials(&node(&args)?, role)?);
         next_start::keep_checking(move || check().map_err(|error| format!("{error:#}")));
     }
 }
@@ -130,9 +135,9 @@ fn check_addresses(roster: &keelhaul_keeper::Roster) -> Result<(), address::Addr
 }
 
 /// Takes the first steps of a start, but binds no port and touches no data: the node may be running.
-fn check(node: Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<()> {
+fn check(node: Config, role: Role) -> anyhow::Result<()> {
     let node = Config { metrics: None, ..node };
-    runtime::block_on(Some(1), async { start_node(&node, catalog, role).await.map(drop) })
+    runtime::block_on(Some(1), async { Ok(Node::start(&node, role).await.map(drop)?) })
 }
 
 pub(super) async fn start(
@@ -140,18 +145,19 @@ pub(super) async fn start(
     catalog: &CatalogConfig,
     role: Role,
 ) -> anyhow::Result<(Node, Catalog)> {
-    let node = start_node(node, catalog, role).await?;
+    check_endpoints(catalog)?;
+    let node = Node::start(node, role).await?;
     let shards = Remote::new(catalog.endpoints.clone(), &node.client_tls());
     let options = Options { takes_older_maps: role == Role::Gateway, ..Options::default() };
     Ok((node, Catalog::new(Arc::new(shards), options)))
 }
 
-async fn start_node(node: &Config, catalog: &CatalogConfig, role: Role) -> anyhow::Result<Node> {
+fn check_endpoints(catalog: &CatalogConfig) -> anyhow::Result<()> {
     ensure!(!catalog.endpoints.is_empty(), "catalog.endpoints is empty");
     for endpoint in &catalog.endpoints {
         address::check(endpoint).context("catalog.endpoints")?;
     }
-    Ok(Node::start(node, role).await?)
+    Ok(())
 }
 
 fn run(
