@@ -89,7 +89,7 @@ impl Placement {
         let announced: HashSet<_> =
             map.policy.maintenance.iter().flat_map(|it| it.nodes.clone()).collect();
         let (mut states, mut returned) = (PerNode::default(), HashSet::new());
-        let left_out = &mut map.keeper.left_out;
+        let (is_restored, left_out) = (map.keeper.restored.is_some(), &mut map.keeper.left_out);
         for node in &mut map.topology.storage_nodes {
             node.silent_since_drain &= !draining_alive.contains(&node.id);
             node.given_up &= node.silent_since_drain;
@@ -105,7 +105,11 @@ impl Placement {
             node.down = silence.is_some_and(|&silence| node.down || silence >= DOWN_AFTER);
             let has_stalled = troubles.stalls.iter().any(|stall| stall.member == node.id);
             self.judge_copying(node, seen.survey.status(node.id), has_stalled, config);
-            let own_state = self.state_of(node, seen, config);
+            let own_state = match self.state_of(node, seen, config) {
+                // A backup may list nodes that were removed long ago, and reads would wait for them.
+                NodeState::Silent if is_restored && node.leaving && node.down => NodeState::Dead,
+                state => state,
+            };
             let state = match own_state {
                 NodeState::Fit if troubles.unreached.contains(&node.id) => NodeState::Unfit,
                 NodeState::Fit if unasked.contains(&node.id) => NodeState::Unfit,
