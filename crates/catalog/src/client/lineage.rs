@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use keelhaul_model::ShardId;
+use keelhaul_model::checksum::crc32c;
 use keelhaul_model::note::{HISTORY_KEY, History, Mark, Order};
 use keelhaul_model::object::BucketStanding;
 use prost::Message;
@@ -16,6 +17,12 @@ const SHARDS_AT_ONCE: usize = 8;
 
 /// A mirror's place has little room beside its cursor, so it keeps only this much of most reigns' ids.
 const SHORT_ID: u64 = (1 << 28) - 1;
+
+/// What a lineage has in the bits above a short id. It differs for a shard that was removed and added again,
+/// and is 0 in the lineage of an older gateway.
+fn creation(history: &History) -> u64 {
+    (1 + u64::from(crc32c(&history.key)) % 16_383) * (SHORT_ID + 1)
+}
 
 /// The mark of each shard's last confirmed write. It begins as the root's [`Mark`] does.
 #[derive(Message)]
@@ -40,10 +47,12 @@ impl Lineage {
         marks.filter(|(_, mark)| mark.reign != 0).collect()
     }
 
-    fn add(&mut self, shard: ShardId, Mark { reign, write, reign_id }: Mark) {
+    fn add(&mut self, shard: ShardId, Mark { reign, write, reign_id }: Mark, creation: u64) {
         match shard {
             ShardId(0) => (self.reign, self.write, self.reign_id) = (reign, write, reign_id),
-            ShardId(id) => self.others.extend([id.into(), reign, write, reign_id & SHORT_ID]),
+            ShardId(id) => {
+                self.others.extend([id.into(), reign, write, reign_id & SHORT_ID | creation])
+            }
         }
     }
 }
@@ -61,9 +70,14 @@ impl Catalog {
             // A leader that can confirm nothing has still begun its reign.
             let began = history.reigns.last().map_or(0, |it| it.after);
             let tip = history.tip(confirmed.unwrap_or(began));
-            let mark = earlier.remove(&shard.0.into());
+            let (mark, creation) = (earlier.remove(&shard.0.into()), creation(&history));
+            let is_of_another = |it: &Mark| {
+                shard != ShardId(0) && ![0, creation].contains(&(it.reign_id & !SHORT_ID))
+            };
+            standing.unproven |= mark.as_ref().is_some_and(is_of_another);
+            let mark = mark.filter(|it| !is_of_another(it));
             let is_ahead = |it: &Mark| confirmed.is_none() && it.reign == tip.reign;
-            lineage.add(shard, mark.filter(is_ahead).unwrap_or(tip));
+            lineage.add(shard, mark.filter(is_ahead).unwrap_or(tip), creation);
             let Some(mark) = mark else { continue };
             let mut own = history.reigns.iter().filter(|it| it.number == mark.reign);
             let own = own.find(|it| (it.id ^ mark.reign_id) & SHORT_ID == 0);
