@@ -9,6 +9,7 @@ use keelhaul_client::{
 };
 use keelhaul_model::limits::SMALL_BYTES;
 
+use crate::clearance::Clearance;
 use crate::echoes::Echoes;
 use crate::error::{Error, Result};
 use crate::lanes::{LARGE_BYTES, Lanes};
@@ -33,6 +34,7 @@ pub(crate) struct Copier {
     pub(crate) metrics: Metrics,
     pub(crate) lanes: Lanes,
     pub(crate) echoes: Echoes,
+    pub(crate) clearance: Clearance,
     pub(crate) source_origin: u64,
     pub(crate) dest_origins: Vec<u64>,
     /// As in the place.
@@ -158,6 +160,7 @@ impl Copier {
                     || is_rewrite(self.marks(pair), &wanted, &found)
                 {
                     let tag = self.marks(pair).tag_for(&wanted, seen.last);
+                    self.clearance.wait().await;
                     self.set(pair, seen, relabelling(&wanted, tag)).await?;
                     self.metrics.copied.inc();
                 } else if must_fence {
@@ -167,6 +170,7 @@ impl Copier {
                 Ok(())
             }
             (Some(wanted), _) => {
+                self.clearance.wait().await;
                 let body = match body {
                     Some(body) => body,
                     None => self.open(pair, version).await.map_err(Error::Source)?,
@@ -232,6 +236,7 @@ impl Copier {
 
     async fn delete(&self, pair: &Pair, seen: Seen) -> Result<()> {
         let options = DeleteOptions { condition: Some(seen.unchanged), ..DeleteOptions::default() };
+        self.clearance.wait().await;
         self.echoes.expect(&pair.to, ChangeKind::Delete, seen.last);
         let deleted = self.dest.delete(&self.route.dest.bucket, &pair.to, options).await;
         self.metrics.deleted.inc_by(deleted.map_err(Error::Dest)?.is_some().into());

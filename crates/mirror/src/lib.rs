@@ -5,6 +5,7 @@
 //! any number of mirrors may run, stop or sleep without taking the destination back.
 
 mod backlog;
+mod clearance;
 mod config;
 mod copier;
 mod echoes;

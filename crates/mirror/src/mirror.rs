@@ -1,14 +1,16 @@
 //! A mirror's life: finding its place, saving it, and beginning again after a failure.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_client::{Client, ErrorKind};
 use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
-use tokio::sync::watch;
+use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::clearance::Clearance;
 use crate::copier::Copier;
 use crate::echoes::Echoes;
 use crate::error::{Error, Result};
@@ -22,6 +24,9 @@ use crate::start::Start;
 
 /// Each save is a commit in the destination's root shard. A kill repeats the looks since the last.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
+/// The rest after a save that writes have waited for, if the mirror is the only part. Shorter lowers the lag, but a
+/// change of the bucket's settings needs a round trip in which no place is saved.
+const REST_MS: Range<u64> = 100..500;
 const RESTART_AFTER: Duration = Duration::from_secs(1);
 const GAUGES_EVERY: Duration = Duration::from_millis(100);
 /// How long a mirror that is told to stop waits to save its place.
@@ -46,13 +51,15 @@ pub struct Mirror {
     metrics: Metrics,
     /// Its cursor is empty unless a session is under way.
     place: watch::Sender<Place>,
+    /// Held during a save, which must not land after a later one.
+    saving: Mutex<()>,
 }
 
 impl Mirror {
     /// One that has yet to run.
     pub fn new(source: Client, dest: Client, route: Route, metrics: Metrics) -> Self {
         let place = watch::Sender::new(Place { began_ms: now_ms(), ..Place::default() });
-        Self { source, dest, route, metrics, place }
+        Self { source, dest, route, metrics, place, saving: Mutex::default() }
     }
 
     /// Removes its place from the destination, so that its next run compares everything.
@@ -92,8 +99,6 @@ impl Mirror {
 
     /// Saves the place that a [run](Self::run) had reached, if the destination answers soon.
     pub async fn close(self) {
-        // So that its lineage covers the last copies too.
-        _ = timeout(LAST_SAVE_TIME / 3, self.is_as_it_was(&mut None)).await;
         _ = timeout(LAST_SAVE_TIME, self.save()).await;
     }
 
@@ -108,21 +113,22 @@ impl Mirror {
     async fn session(&self, goal: Option<Instant>) -> Result<()> {
         loop {
             let Some(place) = self.find_place(goal.is_some()).await? else { continue };
-            let copier = Copier {
+            let copier = Arc::new(Copier {
                 source: self.source.clone(),
                 dest: self.dest.clone(),
                 route: self.route.clone(),
                 metrics: self.metrics.clone(),
                 lanes: Lanes::new(self.source.connections().min(self.dest.connections())),
                 echoes: Echoes::default(),
+                clearance: Clearance::default(),
                 source_origin: place.source_origin,
                 dest_origins: place.dest_origins(),
                 adopted_ms: place.adopted_ms(),
                 has_losses: place.dest_losses > 0,
                 unread_version: Some(place.dest_origin).filter(|it| *it != place.read_origin),
-            };
+            });
             let max_failures = if goal.is_some() { 2 } else { u32::MAX };
-            let session = Session::new(Arc::new(copier), &place, max_failures);
+            let session = Session::new(copier.clone(), &place, max_failures);
             self.place.send_replace(place);
             let keep_saving = async {
                 loop {
@@ -135,19 +141,25 @@ impl Mirror {
             let mut losses = None;
             let keep_asking = async {
                 // The copies meet any outage too, and report it.
-                while self.is_as_it_was(&mut losses).await.unwrap_or(true) {
+                while self.knows_losses(&mut losses).await.unwrap_or(true) {
                     sleep(SAVE_EVERY).await;
                 }
             };
             let has_caught_up = tokio::select! {
                 result = session.run(&self.place, goal) => result?,
                 () = keep_asking => continue,
+                result = self.keep_lineage(&copier.clearance) => {
+                    result?;
+                    continue;
+                }
                 result = keep_saving => {
                     result?;
                     continue;
                 }
             };
-            if has_caught_up && !self.is_as_it_was(&mut losses).await? {
+            if has_caught_up
+                && !(self.renew_lineage().await? && self.knows_losses(&mut losses).await?)
+            {
                 continue;
             }
             if self.save().await? && has_caught_up {
@@ -156,24 +168,57 @@ impl Mirror {
         }
     }
 
-    /// Whether the source has not been put back, and the destination has lost no more objects than those `noted`.
-    async fn is_as_it_was(&self, noted: &mut Option<Losses>) -> Result<bool> {
+    /// Follows the source's lineage, and saves it whenever a write waits for that. It ends if the source may
+    /// have been put back, or the place is void.
+    async fn keep_lineage(&self, clearance: &Clearance) -> Result<()> {
+        let mut saved = None;
+        loop {
+            let is_wanted = timeout(SAVE_EVERY, clearance.is_wanted()).await.is_ok();
+            let asked = Instant::now();
+            match self.renew_lineage().await {
+                // The copies meet any outage too, and report it.
+                Ok(true) | Err(_) if !is_wanted => continue,
+                Ok(true) => {}
+                result => return result.map(drop),
+            }
+            let lineage = Some(self.place.borrow().lineage.clone());
+            let is_new = saved != lineage;
+            if is_new && !self.save().await? {
+                return Ok(());
+            }
+            clearance.give(asked);
+            if is_new {
+                saved = lineage;
+                let rest = Duration::from_millis(rand::random_range(REST_MS));
+                sleep(SAVE_EVERY.min(rest * self.route.part.count())).await;
+            }
+        }
+    }
+
+    /// Says whether it did, which is only if the source has not been put back.
+    async fn renew_lineage(&self) -> Result<bool> {
         let (bucket, lineage) = (&self.route.source.bucket, self.place.borrow().lineage.clone());
         let source = self.source.bucket_standing(bucket, &lineage).await.map_err(Error::Source)?;
+        let is_same = !source.went_back && !source.unproven;
+        if is_same {
+            self.place.send_modify(|place| place.lineage = source.lineage);
+        }
+        Ok(is_same)
+    }
+
+    /// Whether the destination has lost no more objects than those `noted`.
+    async fn knows_losses(&self, noted: &mut Option<Losses>) -> Result<bool> {
         let losses = Losses::at(&self.dest, &self.route).await?;
         let are_known = losses.are_known_to(&self.place.borrow(), noted.as_ref());
-        if source.went_back || source.unproven || !are_known {
-            return Ok(false);
+        if are_known {
+            self.place.send_modify(|place| noted.insert(losses).note_in(place));
         }
-        self.place.send_modify(|place| {
-            place.lineage = source.lineage;
-            noted.insert(losses).note_in(place);
-        });
-        Ok(true)
+        Ok(are_known)
     }
 
     /// Says whether it did. A recovery of the destination voids the place.
     async fn save(&self) -> Result<bool> {
+        let _alone = self.saving.lock().await;
         let place = self.place.borrow().clone();
         if !place.cursor.is_empty()
             && let Some(saves) = place::advance(&self.dest, &self.route, &place).await?

@@ -88,6 +88,10 @@ impl Part {
         self.of != other.of || self.number == other.number
     }
 
+    pub(crate) fn count(self) -> u32 {
+        self.of
+    }
+
     pub(crate) fn share_of(self, bytes: usize) -> usize {
         bytes / self.of as usize
     }

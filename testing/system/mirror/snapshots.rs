@@ -1,4 +1,4 @@
-//! A source of several shards that is put back from snapshots, while its mirror is stopped.
+//! A source of several shards that is put back from snapshots, while its mirror is stopped or dead.
 
 use std::process::Command;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use keelhaul_lab::{Cluster, eventually};
 use keelhaul_model::BucketId;
 use keelhaul_rules::format::keys::NamePosition;
 
-use crate::sites::{BUCKET, Site, single};
+use crate::sites::{BUCKET, Running, Site, mirror, single};
 
 /// Enough for each shard to have some.
 const NAMES: usize = 24;
@@ -76,4 +76,43 @@ async fn o_110_a_source_that_was_put_back_is_refused_though_its_root_has_lost_no
     }
     east.mirror_fails(&west, "--once", 1, "recovered or replaced");
     assert_eq!(west.contents(BUCKET).await[name].0, 9);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_110_a_source_that_was_put_back_is_refused_though_the_mirror_was_killed_just_after_a_copy()
+ {
+    let [east, west] = Site::several([sharded, single]);
+    east.cluster.wait_healthy();
+    east.put("a", 1).await;
+    east.mirror_once(&west, "");
+    let put_back = snapshot(&east.cluster);
+    let running = Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
+    // This shows when it has started. It is killed well before a regular save.
+    west.delete("a").await;
+    west.await_equal(&east).await;
+    east.put("a", 9).await;
+    west.await_equal(&east).await;
+    drop(running);
+
+    put_back();
+    east.put("a", 2).await;
+    east.put("a", 3).await;
+    await_empty_feed(&east).await;
+    east.mirror_fails(&west, "--once", 1, "recovered or replaced");
+    assert_eq!(west.contents(BUCKET).await["a"].0, 9);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_was_removed_and_added_again_is_not_taken_for_one_that_was_put_back() {
+    let two_shards = || Cluster::builder().gateways(1).storage(3).catalog_shards(2).start();
+    let [east, west] = Site::several([two_shards, single]);
+    east.cluster.wait_healthy();
+    put_all(&east, 1).await;
+    east.mirror_once(&west, "");
+    let (cluster, dir) = (&east.cluster, east.cluster.dir().to_str().unwrap());
+    cluster.run(&["cluster", "remove", dir, "shard-1"]);
+    cluster.run(&["cluster", "add", dir, "shard"]);
+    put_all(&east, 2).await;
+    east.mirror_once(&west, "");
+    assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
 }
