@@ -577,6 +577,7 @@
 - [A Rust put whose source grew after a lost answer was reported as not saved](bugs/grown-source-is-reported-as-unsaved.md).
 - [An idle client kept the slots of its cancelled calls](bugs/idle-client-keeps-the-slots-of-cancelled-calls.md).
 - [`khblob` ignored the path of its URL](bugs/khblob-ignores-the-path-of-its-url.md).
+- [A killed mirror followed a source that had been put back by a few seconds](bugs/killed-mirror-follows-a-recent-snapshot.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
 - [A mirror could not copy from a source that could confirm no write](bugs/mirror-cannot-start-from-last-copies.md).
@@ -584,6 +585,7 @@
 - [A mirror disowned its copies after two recoveries of its destination](bugs/mirror-disowns-copies-after-two-recoveries.md).
 - [A mirror let a rewritten object expire, and a trial run lifted its guard](bugs/mirror-misses-a-rewrite.md).
 - [A mirror vouched for lost copies if as many had been lost before](bugs/mirror-misses-a-second-loss.md).
+- [A mirror refused a source whose shard had been removed and added again](bugs/mirror-refuses-a-shard-that-was-added-again.md).
 - [A mirror followed a source that had been put back, once its cursor had expired](bugs/mirror-relents-once-its-cursor-expires.md).
 - [A mirror could send one object for ever](bugs/mirror-resends-without-bound.md).
 - [A mirror took a read from a gateway's cache for a sound copy](bugs/mirror-takes-a-cached-read-for-a-sound-copy.md).
@@ -742,6 +744,7 @@
 - [Repair rebuilt pieces that were still being sealed](bugs/repair-races-slow-seals.md).
 - [A dead node's groups went to a node that could not copy them, and stayed there](bugs/repair-waits-for-a-cut-off-node.md).
 - [A restart turned a known loss into healthy](bugs/restart-forgets-known-loss.md).
+- [After a restore, reads waited for storage nodes that had been removed](bugs/restore-waits-for-nodes-that-were-removed.md).
 - [A returning node was sent full groups in place of its empty ones](bugs/returning-node-is-sent-full-groups.md).
 - [A returning node's damaged copies replaced good ones](bugs/returning-node-replaces-good-copies.md).
 - [The scrub missed damage under the page cache, and came late to new chunks](bugs/scrub-misses-cached-and-new-chunks.md).
@@ -750,6 +753,7 @@
 - [A short drain mixed the classes for good](bugs/short-drain-mixes-the-classes.md).
 - [A `.small` file that was cut short still counted as good copies](bugs/short-segment-passes-the-audit.md).
 - [`apply` did not wait for a new node, and a keeper that was cut off answered every status](bugs/status-and-apply-go-by-too-little.md).
+- [Successions were lost with their disks, and pushed out by a drain](bugs/successions-are-not-repaired.md).
 - [Two sick disks in one group kept its move from ever ending](bugs/two-sick-disks-hold-up-a-move.md).
 
 ### In the tests

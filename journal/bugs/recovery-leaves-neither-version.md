@@ -26,8 +26,11 @@ that put was applied again: a succession now has the receipts of the put and of 
 nodes that were removed in good order: a drain now waits until they are on nodes that stay.
 
 **What is left.** A lost *delete* still brings back a record with no bytes, which is listed as lost, and a name that was made after
-the old copy is still lost with it. The logs are not repaired, and go back only as far as their room allows: about one overwrite
-for each 500 KB of disk. `testing/known-bugs/guarantees/successions-are-not-repaired.py` shows that.
+the old copy is still lost with it. So is a name that was deleted, collected and put again, which is both at once.
+The logs [are repaired](successions-are-not-repaired.md), but go back only as far as their room allows: about one overwrite
+for each 500 KB of disk. `testing/known-bugs/guarantees/old-successions-are-forgotten.py` shows that. The first option above is the
+attempt that failed; its code was not kept. The second and third were not built, and there is no proof that they cannot work. On disks
+with no free block no option can: the record needs a block, and only the collection that would wait for it frees one.
 
 **Cost.** For each 64 overwritten names, a read of the shard and two or three syncs, none on a client's path. Up to a thousandth of each disk.
 Replaced versions are not freed while fewer than two storage nodes take writes. Storage format 6. A load reads its file once more

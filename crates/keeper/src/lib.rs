@@ -89,6 +89,7 @@ pub async fn run(
         map_edits: Default::default(),
         moved: Default::default(),
         stalls: Default::default(),
+        counted_disks: Default::default(),
         unreached_node: Default::default(),
         reaches: Default::default(),
         proof_failed_at: Default::default(),

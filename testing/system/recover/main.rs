@@ -6,6 +6,7 @@ mod local;
 mod machines;
 mod overwrites;
 mod restores;
+mod successions;
 mod versions;
 
 use std::io::{BufRead, BufReader};

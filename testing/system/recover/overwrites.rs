@@ -168,7 +168,8 @@ async fn p1_a_retry_that_an_old_copy_has_confirmed_keeps_its_bytes_if_the_first_
 async fn successors_are_found_though_every_storage_node_has_been_replaced_since() {
     let cluster =
         Cluster::builder().gateways(1).storage(3).catalog_shards(1).set("keeper.grace=1s");
-    let mut farm = Farm::on(cluster.set("keeper.dead_after=4s").start(), |_| {}).await;
+    // The old nodes, which are all that the backup's map has, must not be waited for.
+    let mut farm = Farm::on(cluster.set("keeper.dead_after=1h").start(), |_| {}).await;
     save(&farm, 0..20, 10).await;
     let backup = back_up(&farm);
     save(&farm, 0..20, 20).await;
@@ -178,7 +179,23 @@ async fn successors_are_found_though_every_storage_node_has_been_replaced_since(
         farm.cluster.run(&["cluster", "remove", farm.dir(), node]);
     }
     farm.cluster.recover(&["--backup", &backup]);
-    // The backup's map has only the old nodes, so its groups must move first.
     farm.cluster.wait_healthy();
+    assert_eq!(count(&mut farm, 0..20, 20).await, 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn successors_are_found_though_every_disk_has_been_emptied_in_turn() {
+    let mut farm = farm(1).await;
+    save(&farm, 0..20, 10).await;
+    let backup = back_up(&farm);
+    save(&farm, 0..20, 20).await;
+    wait_for_bytes(&farm, 400);
+    for node in farm.cluster.names("storage") {
+        farm.cluster.wipe(&node);
+        farm.cluster.start_node(&node);
+        farm.cluster.wait_healthy();
+    }
+    farm.cluster.recover(&["--backup", &backup]);
+    farm.client = connect(&farm.cluster, |_| {}).0;
     assert_eq!(count(&mut farm, 0..20, 20).await, 20);
 }

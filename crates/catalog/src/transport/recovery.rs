@@ -90,6 +90,13 @@ pub struct Successions {
     pub next: Option<Place>,
 }
 
+impl Successions {
+    /// The bytes of them that a storage node of this `capacity` keeps. More lets a recovery go back further.
+    pub fn room_in(capacity: u64) -> u64 {
+        (capacity / 1024).max(1 << 20)
+    }
+}
+
 /// What a node has.
 #[derive(Clone, PartialEq, Message)]
 pub struct Account {

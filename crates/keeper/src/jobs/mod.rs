@@ -7,12 +7,12 @@ mod describe;
 mod expiry;
 mod grace;
 mod group_repair;
-mod hand_over;
 mod mirrors;
 mod multipart;
 mod place;
 mod plan_basis;
 mod progress;
+mod recount;
 mod repair;
 mod reshard;
 mod settings;
@@ -49,7 +49,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, audit::GroupAudit::new(observations.clone())),
         run(keeper, progress::Progress::new(observations.clone())),
-        run(keeper, hand_over::HandOver(observations.clone())),
+        run(keeper, recount::Recount::new(keeper, observations.clone())),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),

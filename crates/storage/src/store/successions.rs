@@ -24,15 +24,8 @@ const FRAME_BYTES: usize = 8;
 
 pub(crate) const PREFIX: &str = "successions-";
 
-/// The files take up to this part of the store's capacity. More lets a recovery go back further.
-const CAPACITY_PARTS: u64 = 1024;
-/// That room is divided among so many.
+/// Their room is divided among so many.
 const FILES: u64 = 16;
-const LEAST_ROOM_BYTES: u64 = 1 << 20;
-
-pub(super) fn room_in(capacity: u64) -> u64 {
-    (capacity / CAPACITY_PARTS).max(LEAST_ROOM_BYTES)
-}
 
 #[derive(Default)]
 pub(super) struct SuccessionLog {

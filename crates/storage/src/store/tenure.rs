@@ -41,7 +41,7 @@ impl Store {
         self.blocking(move |core| {
             let _alone = core.alone()?;
             core.has_successions.store(true, SeqCst);
-            let room = successions::room_in(core.space.limit());
+            let room = Successions::room_in(core.space.limit());
             Ok(core.successions.lock().append(&*core.files.disk, &page, room)?)
         })
         .await
