@@ -1,5 +1,6 @@
 //! One catalog shard of real processes, with no gateway or keeper.
 
+use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus};
@@ -98,8 +99,8 @@ impl Shard {
                  metrics = '{metrics}'\nca = 'ca.pem'\ncertificate = '{name}.pem'\nkey = '{name}.key'\n"
             );
             let draft = self.folder.path().join("draft");
-            std::fs::write(&draft, text).unwrap();
-            std::fs::rename(draft, &member.config).unwrap();
+            fs::write(&draft, text).unwrap();
+            fs::rename(draft, &member.config).unwrap();
         }
     }
 
@@ -159,9 +160,16 @@ impl Member {
         }
     }
 
+    /// The file in the machine's memory in which its process counts its writes.
+    pub(crate) fn live_count(&self) -> Option<PathBuf> {
+        let open = fs::read_dir(format!("/proc/{}/fd", self.pid())).ok()?;
+        let mut files = open.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
+        files.find(|file| file.to_string_lossy().starts_with("/dev/shm/keelhaul-count-"))
+    }
+
     pub(crate) fn command(&self) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
-        let log = std::fs::File::options().create(true).append(true).open(&self.log).unwrap();
+        let log = fs::File::options().create(true).append(true).open(&self.log).unwrap();
         command.args([self.role.as_str(), "--config"]).arg(&self.config).stderr(log);
         command.envs(self.environment.iter().cloned());
         command
@@ -236,8 +244,8 @@ impl Drop for Member {
         let was_alive = self.is_alive();
         let in_memory = was_alive.then(|| self.live_count()).flatten();
         let status = self.process.take().and_then(|mut it| it.kill().and_then(|()| it.wait()).ok());
-        in_memory.inspect(|file| _ = std::fs::remove_file(file));
-        let log = std::fs::read(&self.log).unwrap_or_default();
+        in_memory.inspect(|file| _ = fs::remove_file(file));
+        let log = fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let ending = status.filter(|status| !(was_alive && was_killed(*status)));
         let finding = first_panic(&log).or(ending.map(|it| format!("it has ended, with {it}")));

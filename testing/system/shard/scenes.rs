@@ -167,13 +167,6 @@ impl Member {
         }
     }
 
-    /// The file in the machine's memory in which its process counts its writes.
-    pub(crate) fn live_count(&self) -> Option<PathBuf> {
-        let open = fs::read_dir(format!("/proc/{}/fd", self.pid())).ok()?;
-        let mut files = open.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
-        files.find(|file| file.to_string_lossy().starts_with("/dev/shm/keelhaul-count-"))
-    }
-
     /// Puts it on its old disk, and keeps the present one in that one's place. It must be stopped.
     pub(crate) fn exchange_disks(&self) {
         let between = self.data_dir.with_extension("between");
