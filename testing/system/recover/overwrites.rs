@@ -99,13 +99,12 @@ async fn a_restore_takes_a_successor_only_where_bytes_are_gone_and_it_may_share_
 #[tokio::test(flavor = "multi_thread")]
 async fn long_names_with_many_receipts_are_collected_and_their_overwrites_found_again() {
     let mut farm = farm(1).await;
-    let names = Vec::from_iter((0..64).map(|number| format!("{number:01024}")));
+    farm.client.set_versioning(BUCKET, |it| it.keep_ms = u64::MAX).await.unwrap();
+    let names = Vec::from_iter((0..100).map(|number| format!("{number:01024}")));
     let (old, new) = (random_bytes(1, 10), random_bytes(2, 20));
-    join_all(names.iter().map(|name| farm.put(name, &old))).await;
+    let firsts = join_all(names.iter().map(|name| farm.put(name, &old))).await;
     let backup = back_up(&farm);
 
-    let keepers = farm.cluster.names("keeper");
-    keepers.iter().for_each(|it| farm.cluster.kill(it));
     let replace = async |name: &String| {
         farm.client.put(BUCKET, name, new.clone(), keyed("put")).await.unwrap();
         for number in 0..32 {
@@ -115,8 +114,13 @@ async fn long_names_with_many_receipts_are_collected_and_their_overwrites_found_
         }
     };
     join_all(names.iter().map(replace)).await;
+    // So that one pass finds them all.
+    farm.cluster.names("keeper").iter().for_each(|it| farm.cluster.kill(it));
+    for (name, first) in names.iter().zip(firsts) {
+        farm.client.remove_version(BUCKET, name, first.version, None).await.unwrap();
+    }
     farm.cluster.start_all();
-    wait_for_bytes(&farm, 64 * new.len());
+    wait_for_bytes(&farm, names.len() * new.len());
 
     farm.cluster.recover(&["--backup", &backup]);
     farm.client = connect(&farm.cluster, |_| {}).0;
