@@ -418,6 +418,7 @@
 - [A leader whose disk had failed once could stay silent for good](bugs/leader-never-reopens-its-files.md).
 - [A leader whose disk answered no reads kept the lead](bugs/leader-whose-reads-hang-keeps-the-lead.md).
 - [A bucket that the root had lost passed to another tenant](bugs/lost-bucket-passes-to-another-tenant.md).
+- [A recovery that loses a delete lists the object again, with no bytes](bugs/lost-delete-comes-back-with-no-bytes.md).
 - [A catalog member held more than its budget and its cache](bugs/member-outgrows-its-budget.md).
 - [A member that was restored with its memory voted with an old log](bugs/member-restored-with-its-memory-votes.md).
 - [Two sound members of three elected nobody](bugs/member-that-is-catching-up-withholds-its-vote.md).
@@ -437,6 +438,7 @@
 - [A shard that went back with every storage node passed for sound, beside a root that had not](bugs/old-shard-passes-beside-a-sound-root.md).
 - [A write was confirmed though no storage node had its mark](bugs/old-shard-passes-if-no-storage-node-has-its-marks.md).
 - [An old shard passed for sound once its witnesses had restarted](bugs/old-shard-passes-once-its-witnesses-restart.md).
+- [An old shard serves while one witness is as old, and the other is silent](bugs/old-shard-serves-beside-a-silent-witness.md).
 - [An old shard served until a keeper had compared it](bugs/old-shard-serves-until-a-keeper-compares-it.md).
 - [An old copy of a move's source did not serve the keys that it kept, and could be made to serve the others](bugs/old-source-does-not-serve-the-keys-that-it-kept.md).
 - [One failed read made a member cut off its log](bugs/one-failed-read-cuts-the-log.md).

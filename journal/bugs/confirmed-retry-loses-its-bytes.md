@@ -14,6 +14,12 @@ We considered sparing orphans after a cold opening until every witness has been 
 
 **What is left.** If those bytes were collected before the retry came, nothing but the folders that were given up has its record. The plan says that confirmed
 writes are lost, and the status names the object. Dropping such records instead would also hide real losses, as when a restore is undone after collection was resumed.
+`testing/known-bugs/guarantees/retry-after-collection-is-recovered-with-no-bytes.py` shows it.
+
+**Why that stays.** This is an argument, and no attempt was made in code. When the old copy collects the first attempt, every node that runs is as it would be had that attempt
+never committed. Its bytes must then go, or no abandoned upload could be collected. The retry is after that an ordinary write of a new name, of which only that copy has the record.
+So to keep it is to keep a new name through a recovery that gives up the only folders that have it. That takes a second, lasting record of every write outside its shard, or a
+merge of both sets of folders. Neither is impossible, but each is a new design. Until then the operator can keep the object by recovering from the copy that served last.
 
 **Cost.** One more read for each name that has orphans. If it has an object, also a confirmation, and its share of a page on two storage nodes.
 

@@ -25,7 +25,7 @@ held up all collection. They now take no ballast, and the keeper does without th
 that put was applied again: a succession now has the receipts of the put and of the last 31 sets. And successions left with
 nodes that were removed in good order: a drain now waits until they are on nodes that stay.
 
-**What is left.** A lost *delete* still brings back a record with no bytes, which is listed as lost, and a name that was made after
+**What is left.** A lost *delete* [still brings back a record with no bytes](lost-delete-comes-back-with-no-bytes.md), which is listed as lost, and a name that was made after
 the old copy is still lost with it. So is a name that was deleted, collected and put again, which is both at once.
 The logs [are repaired](successions-are-not-repaired.md), but go back only as far as their room allows: about one overwrite
 for each 500 KB of disk. `testing/known-bugs/guarantees/old-successions-are-forgotten.py` shows that. The first option above is the
