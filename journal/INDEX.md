@@ -269,6 +269,7 @@
 - [A completion kept the memory for its parts through its commit](bugs/completion-keeps-memory-through-its-commit.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
 - [An S3 copy onto itself erased tags, or cut a newer put short](bugs/copy-onto-itself-undoes-a-write.md).
+- [The retry of a saved copy by AWS's CRT client got `NoSuchKey` (open for a want of rights)](bugs/crt-retry-of-a-saved-copy-gets-404.md).
 - [AWS's CRT client could not upload in parts with a condition or a checksum](bugs/crt-upload-in-parts-is-refused.md).
 - [A gateway that was cut off took a revoked token for ever](bugs/cut-off-gateway-took-a-revoked-token.md).
 - [A live upload that died with its gateway hid the name's object](bugs/dead-gateways-live-upload-hides-the-object.md).
@@ -379,6 +380,7 @@
 - [Valid forms were refused, and one that stalled was cut off](bugs/valid-or-stalled-form-is-refused.md).
 - [A list of versions had all its markers first](bugs/versions-are-listed-out-of-order.md).
 - [A revoked token's writes committed after the revocation had succeeded](bugs/write-committed-after-its-revocation.md).
+- [A write by AWS's SDK for C++ took effect after it was told `NoSuchBucket`](bugs/write-of-the-sdk-for-cpp-lands-after-its-404.md).
 - [One gateway's wrong clock brought revoked and expired tokens back](bugs/wrong-clock-revives-a-token.md).
 
 ### In the catalog

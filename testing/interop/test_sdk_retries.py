@@ -80,6 +80,15 @@ class SdkRetries(RawCase):
                 answer = self.retried(self.sdk.upload_part_copy, "a", meanwhile, **options, **pin)
                 self.assertEqual(answer["CopyPartResult"]["ETag"], etag)
 
+    def test_p3_a_the_crt_clients_retry_of_a_saved_copy_outlives_its_source(self):
+        copy = {"User-Agent": "CRTS3NativeClient/0.1.x", "x-amz-copy-source": f"{self.bucket}/a"}
+        self.put("a", b"first")
+        first = self.signed("PUT", "/b", b"", copy | attempt(1, "call"))
+        self.assertEqual(first[0], 200)
+        self.s3.delete_object(**self.at("a"))
+        self.assertEqual(self.signed("PUT", "/b", b"", copy | attempt(1, "call")), first)
+        self.assert_error(self.signed("PUT", "/b", b"", copy | attempt(1, "new")), 404, "NoSuchKey")
+
     def test_p3_a_a_retried_delete_of_null_removes_one_version(self):
         for body, status in (b"original", "Enabled"), (b"edit", "Suspended"), (b"draft", "Enabled"):
             self.put("a", body)

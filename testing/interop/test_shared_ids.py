@@ -178,6 +178,22 @@ class SharedIds(RawCase):
         for write, attempt in (put, 2), (tag, 1), (tag, 2):
             self.assertTrue(self.succeeds(self.request(write, attempt)))
 
+    def test_p2_e_what_libcurl_has_sent_before_is_not_applied_once_it_has_found_no_bucket(self):
+        self.bucket += "-later"
+        writes = [("PUT", "/a", b"first", {}), ("DELETE", "/a", b"", {})]
+        writes.append(("PUT", "?acl", b"", {"x-amz-acl": "public-read"}))
+        requests = [self.request(it, 1, minute=0) for it in writes]
+        for request in requests:
+            self.assert_error(fetch(*request), 404, "NoSuchBucket")
+        self.s3.create_bucket(Bucket=self.bucket)
+        self.put("a", b"newer")
+        for request in requests:
+            self.send_on(self.used_connection(), request)
+        self.assertTrue(self.is_untouched())
+        self.assertNotIn(b"AllUsers", self.signed("GET", "?acl")[1])
+        for write in writes:
+            self.assertTrue(self.succeeds(self.request(write, 1, minute=1)))
+
     def test_p1_the_same_call_by_another_worker_is_applied(self):
         inherited = self.used_connection()
         for connection in inherited, self.used_connection():

@@ -24,6 +24,11 @@ impl Agent {
         self.0.contains("aws-sdk-cpp")
     }
 
+    /// AWS's CRT client retries beneath the SDK, and so sends `attempt=1` each time.
+    pub(crate) fn hides_retries(&self) -> bool {
+        self.0.contains("crts3nativeclient")
+    }
+
     /// s3fs-fuse can give a copied part no condition. But where it only means to change metadata, it
     /// begins its upload with `x-amz-metadata-directive`.
     pub(crate) fn marks_changes_of_metadata(&self) -> bool {

@@ -33,7 +33,8 @@ impl<'a> Receipts<'a> {
     pub(crate) async fn differs(self, key: Key, condition: Condition) -> S3Result<bool> {
         self.refusal(key, condition).await.map_or(Ok(false), |error| match error.cause_kind() {
             ErrorKind::KeyReused => Ok(true),
-            ErrorKind::ConditionFailed | ErrorKind::BucketNotFound => Ok(false),
+            ErrorKind::ConditionFailed => Ok(false),
+            ErrorKind::BucketNotFound if !error.is_kept_refusal() => Ok(false),
             _ => Err(to_s3(error)),
         })
     }

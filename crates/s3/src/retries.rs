@@ -25,6 +25,8 @@ pub(crate) struct Attempt {
     pub(crate) is_keyed: bool,
     /// An earlier attempt with this id may have taken effect, or may yet.
     pub(crate) may_be_repeat: bool,
+    /// It is taken for a first attempt, but its SDK calls all of them so.
+    may_hide_retry: bool,
     /// Its SDK has not said that it is the last, and a further one would get this one's result.
     pub(crate) has_retries: bool,
     /// An id that other calls may have too. It gives no key until it has been [adopted](Self::adopt).
@@ -50,7 +52,8 @@ impl Attempt {
             // Older SDKs for Java count only their retries.
             || headers::text(headers, "amz-sdk-retry").is_some_and(|it| it.starts_with("0/"));
         let may_be_repeat = !is_first;
-        if Agent::of(headers).repeats_invocation_ids() {
+        let agent = Agent::of(headers);
+        if agent.repeats_invocation_ids() {
             let shared = Some(SharedId::of(request, &call, may_be_repeat));
             return Self { may_be_repeat, shared, ..Self::default() };
         }
@@ -58,7 +61,8 @@ impl Attempt {
         let part = parameters(request.uri()).find(|it| it.0 == "partnumber").unwrap_or_default().1;
         let id = Some(Md5::digest(format!("{call} {method} {part}")).to_vec().into());
         let has_retries = field("attempt=") != field("max=");
-        Self { id, may_be_repeat, has_retries, ..Self::default() }
+        let may_hide_retry = agent.hides_retries();
+        Self { id, may_be_repeat, may_hide_retry, has_retries, ..Self::default() }
     }
 
     /// The same, with keys that are made of its shared id.
@@ -143,7 +147,8 @@ impl Attempt {
         (bucket, name): (&str, &str),
         refusal: S3Error,
     ) -> S3Result<ObjectInfo> {
-        let is_retry = self.may_be_repeat && !self.is_keyed && !is_unknown(&refusal);
+        let is_retry =
+            (self.may_be_repeat || self.may_hide_retry) && !self.is_keyed && !is_unknown(&refusal);
         let Some(key) = self.key().filter(|_| is_retry) else { return Err(refusal) };
         if self.shared.is_some() {
             // Its key's result may be another call's.

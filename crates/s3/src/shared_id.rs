@@ -101,11 +101,16 @@ impl SharedId {
 
     /// Leaves this request's mark. `key` is the one that its write has if it is the first.
     pub(crate) async fn standing(&self, receipts: Receipts<'_>, key: Key) -> S3Result<Standing> {
-        let standing = self.find_standing(receipts, key).await;
+        let standing = self.find_standing(receipts, key, true).await;
         standing.map_err(|error| if self.is_retry { in_doubt(error) } else { error })
     }
 
-    async fn find_standing(&self, receipts: Receipts<'_>, key: Key) -> S3Result<Standing> {
+    async fn find_standing(
+        &self,
+        receipts: Receipts<'_>,
+        key: Key,
+        needs_bucket: bool,
+    ) -> S3Result<Standing> {
         // This comes first. Whichever request has used the key has then left its mark already.
         let is_used = receipts.has(key).await?;
         if self.is_retry && is_used {
@@ -118,6 +123,9 @@ impl SharedId {
         }
         let second = self.signed_at.map(OffsetDateTime::unix_timestamp).unwrap_or_default();
         let own = self.mark(&second.to_string());
+        // A missing bucket must stop libcurl's other sending too, which has the same date (O-74).
+        let own =
+            if needs_bucket && self.signed_at.is_some() { own.keeping_refusal() } else { own };
         let may_be_repeat = receipts.differs(own, self.carrier.condition()).await?;
         // That mark shows only the carrier that came first, whose request may yet lose the key to this one.
         let rival = self.mark(&format!("rival {second}"));
@@ -158,7 +166,7 @@ impl SharedId {
         if first.as_ref().is_err_and(|it| *it.code() != S3ErrorCode::BucketAlreadyOwnedByYou) {
             return first;
         }
-        let standing = || self.find_standing(receipts, key.clone()).map_err(in_doubt);
+        let standing = || self.find_standing(receipts, key.clone(), false).map_err(in_doubt);
         match standing().await? {
             Standing::First { .. } => {
                 let used = receipts.refusal(key.clone().unused(), Carrier::FRESH.condition()).await;
