@@ -23,6 +23,7 @@ And the repeat of an empty put with a key was refused after a newer write.
 Two of those choices still lost data, and were reversed. A plain code of an earlier command had been passed, since a program that ignores SIGPIPE exits so before `head`. But that is
 also how `dump | gzip | keelhaul cp - URL` usually fails. And another independent test found that, once inherited pipes were passed over, `save() { gzip | keelhaul cp - URL; }; encoder | save` saved half of a killed encoder's output.
 Nothing shows whether a command reads the pipe that it has inherited, so its writer counts again, but is not waited for.
+A test of that fix found a sound script refused, because its own `grep | wc` had matched nothing. Inside another writer, only a kill counts.
 
 **What no reader can mend.** Take `printf half | keelhaul cp - URL`, and `sh -c 'printf half; kill -9 $$' | keelhaul cp - URL`, where the shell reaps each writer before `cp` begins.
 The status is then only in the shell's memory, and `cp` has the same arguments and the same four bytes in a closed pipe. It must save both or neither.

@@ -8,7 +8,8 @@
 
 **Fix.** If the look is forbidden, `cp` puts an empty object on the condition that there is none.
 
-**Cost.** A second request. Followers of the first are told that it was not saved. Such a token still needs `--size 0` to replace an object, even an empty one, and a new key for that.
+**Cost.** A second request. Followers of the first are told that it was not saved. Such a token still needs `--size 0` to replace an object, even an empty one, and with an idempotency key.
+The first fix sent that key with the second put. An independent test found that a refusal then used the key up, so that the job's rerun got `KeyReused`.
 
 **Test.** `p2_c_a_token_that_cannot_read_saves_an_empty_pipe_to_a_new_name_only`.
 

@@ -97,10 +97,10 @@ fn p2_c_a_token_that_cannot_read_saves_an_empty_pipe_to_a_new_name_only() {
         ("a", "", "old"),
         ("a", " --live", "old"),
         ("a", " --idempotency-key j", "old"),
-        ("a", " --size 0", ""),
+        ("a", " --idempotency-key j --size 0", ""),
         ("b", "", ""),
         ("c", " --live", ""),
-        ("d", " --idempotency-key k", ""),
+        ("d", " --idempotency-key k --size 0", ""),
         ("d", " --idempotency-key k", ""),
     ] {
         let mut copy = shell.command(&format!("cp - kh://farm/{name}{options} --config {config}"));
@@ -117,6 +117,7 @@ fn p2_c_only_the_commands_that_feed_a_pipe_are_its_writers() {
     let jobs = "sh -c 'echo $$; exec sleep 600'";
     for (line, is_saved) in [
         (format!("(sh -c '{bytes}; kill -9 $$' | cat; true) | {copy}"), false),
+        (format!("(sh -c '{bytes}; exit 1' | cat; true) | {copy}"), true),
         (format!("save() {{ cat | {copy}; }}; sh -c '{bytes}; kill -9 $$' | save \"$@\""), false),
         (format!("{jobs} | (read -r it; ({bytes}; kill $it; cat) | {copy})"), false),
         (

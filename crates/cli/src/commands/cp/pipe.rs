@@ -79,7 +79,8 @@ async fn objection(
         Ok(object) if object.size == 0 => return Ok(None),
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         Ok(_) => "the object has bytes".into(),
-        Err(error) if error.kind() == ErrorKind::Forbidden && !has_condition => {
+        // A put with a condition of ours would use up the key.
+        Err(error) if error.kind() == ErrorKind::Forbidden && !has_condition && key.is_none() => {
             is_hidden.store(true, Relaxed);
             return Ok(Some(emptiness("the token may not read the object")));
         }

@@ -44,6 +44,8 @@ struct Writer {
 /// What a writer's output is. The later is the surer to reach us.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Feeds {
+    /// A pipeline inside another writer, such as a script, which judges the codes of its own steps.
+    Step,
     /// A pipe that a command has only inherited. In a function it reads that, and in a `while read` loop
     /// it may not, so this writer may well run on.
     Perhaps,
@@ -69,12 +71,13 @@ impl Writers {
         let (mut writers, mut pipes) = (Vec::new(), BinaryHeap::from([(Feeds::Us, own)]));
         while let Some((feeds, pipe)) = pipes.pop() {
             let pids = by_output.remove(&pipe).unwrap_or_default();
-            let watch = |&pid: &i32| {
-                let pidfd = pidfd_open(Pid::from_raw(pid)?, PidfdFlags::empty()).ok()?;
-                (!pids.contains(&stat(pid, PARENT)?)).then_some(Writer { pid, pidfd, feeds })
-            };
-            writers.extend(pids.iter().filter_map(watch));
-            pipes.extend(pids.iter().filter_map(|pid| input_of(*pid, feeds)));
+            for &pid in &pids {
+                let is_step = stat(pid, PARENT).is_none_or(|it| pids.contains(&it));
+                let pidfd = Pid::from_raw(pid).filter(|_| !is_step);
+                let pidfd = pidfd.and_then(|it| pidfd_open(it, PidfdFlags::empty()).ok());
+                writers.extend(pidfd.map(|pidfd| Writer { pid, pidfd, feeds }));
+                pipes.extend(input_of(pid, if is_step { Feeds::Step } else { feeds }));
+            }
         }
         Ok(Self { all: writers, ..Self::default() })
     }
@@ -82,7 +85,7 @@ impl Writers {
     /// How one of them has failed, if any has. Call it at the pipe's end.
     pub(super) async fn failure(&self) -> Option<ExitStatus> {
         let deadline = *self.ended.get_or_init(Instant::now) + EXITS_WITHIN;
-        let is_awaited = |it: &Writer| it.feeds != Feeds::Perhaps && it.is_running();
+        let is_awaited = |it: &Writer| it.feeds >= Feeds::Filter && it.is_running();
         while self.all.iter().any(is_awaited) && Instant::now() < deadline {
             sleep(LOOK_EVERY).await;
         }
@@ -121,8 +124,12 @@ impl Writer {
         // A filter such as `head` stops reading, and what feeds it then gets SIGPIPE. A shell reports its
         // child's signal as 128 and more.
         let signal = status.signal().or(status.code().map(|code| code - 128))?;
-        let was_cut_short = self.feeds != Feeds::Us && signal == libc::SIGPIPE;
-        (!status.success() && !was_cut_short).then_some(status)
+        let has_failed = match self.feeds {
+            Feeds::Us => true,
+            Feeds::Filter | Feeds::Perhaps => signal != libc::SIGPIPE,
+            Feeds::Step => signal != libc::SIGPIPE && (1..=libc::SIGRTMAX()).contains(&signal),
+        };
+        (has_failed && !status.success()).then_some(status)
     }
 
     #[allow(unsafe_code, reason = "no safe wrapper has this request")]
