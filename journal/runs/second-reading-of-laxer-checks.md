@@ -45,11 +45,11 @@ Five more had changed in their setting:
 
 ## Tests that changed after `3cb3b402`
 
-A model read every changed or deleted check that others had written, and ran none for that. Nobody else has read its own restorations, above. These ask for less:
+A model read every changed or deleted check that others had written, and ran none for that. These ask for less:
 
 | What changed | Verdict | Why |
 |---|---|---|
-| `write_until_followed` follows with a wait. | Laxer | A follow with no wait no longer waits for the writer's gateway, so five tries would be a race. O-163 still promises that it returns to an overtaken upload that grows, and this test no longer shows that. |
+| `write_until_followed` follows with a wait. | Laxer; since restored | A follow with no wait no longer waits for the writer's gateway, so five tries would be a race. O-163 still promises that it returns to an overtaken upload that grows, and this test no longer shows that. |
 | The power cuts' audit runs `catalog open` beside two dead machines. | Laxer; never promised | Two silent domains may have the only notes. It does so only in that scene, and only if the status names just those two. |
 | The rig's life of a bucket may get `StorageFull` while the disks are full. | Narrowed | It had excused every step. The head and the delete of an object are judged again, as promise 102 says. |
 | The rig stops a log by removing its bucket, and not by a quota. | As strict | No quota stops a log. The sum is still exact. |
@@ -61,6 +61,27 @@ A model read every changed or deleted check that others had written, and ran non
 Some expect another answer, as exactly, since a fix has changed it: reads stop without half of the storage, an S3 repeat gets its first answer and not 500,
 fsspec refuses a wrapper's close, and a pipe whose writer exits with 1 is not saved. The test of an override cuts the power, since a crash no longer needs one.
 The tests that left `neighbours/full.rs` have only moved. The rest are as strict or stricter.
+
+## Tests that changed after `0af822ab`, and the restorations above
+
+Another model, which wrote neither side, read these. It ran only what it says.
+
+| Commit | What changed | Verdict | Why |
+|---|---|---|---|
+| `e90ff82a` | Scrapes, coded puts, the old disk and DASH. | Stricter | Each only adds an assertion. The coded put's excuse of 100 ms is timed around the whole save, so on busy cores it tells little. |
+| `2715f8c7` | Expiry is awaited after the blackout, and a disk's losses are counted. | Stricter | The read-back passes over `NotFound` only in the bucket where every object expires after 6 s, and which had been empty by then. The operator replaces fewer disks. |
+| `3f8d6170` | Only a stop that names a lost mark is excused. | Stricter | Each such stop was excused before, on the latest disks too, which was then never tried. It relies on the product's `History::lacks`, so it shares any mistake of that. |
+| `685dec2c` | A simulated recovery waits longer if it leaves an island. | As strict | It takes the wait from the plan, as the command does. No check changed. |
+| `c2b95f13` | The rig excuses no head or delete for want of room. | Stricter | The repeat of a delete, in a bucket that has been made again, is still excused. |
+| `122bcfa6` | A lost overwrite's key is repeated, and a put follows a restore. | Stricter | Every old assertion stays. But the overwrite is now followed by a `set`, so this test no longer has the plain one. |
+| `1970d3d4` | In `late_repeats_of_a_restores...` only a batch meets itself at once. | Laxer | Other commands still come again after each later one. The old scene lost every answer of the restore. It passed 11 runs, and did not end in 12 on starved cores, where the new one passed all 6. That is not traced. Nothing asserts that any command is taken for a batch. |
+| `1970d3d4` | The test of successors waits for health after its recovery. | Laxer than its first form | It is new since `0af822ab`. It does not show that the objects can be read before their groups have moved. |
+| `b138d610`, `8916ea97` | The returned disk has later records, and its nodes are stopped and not killed. | Stricter in the first; another scene in the second | A start could have found the damage with no scrub. With the nodes killed it passed too, in one run. |
+| `8916ea97` | 70,000 last copies for 30,000. | Stricter | The time allowed is the same. |
+| `77dd64aa`, `34a21b62` | A needless `to_string`, and a mutant's text. | As strict | |
+
+`write_until_followed` is restored: a follow with no wait must find the upload as soon as one with a wait has, and `o_163_a_writer_that_rests...` also brings it back
+with no follower that waits. That second part counts no tries, since those would race with the gateway's checkpoint.
 
 ## The rig's excuses
 
