@@ -8,6 +8,9 @@
 
 **Fix.** `copy`, `mv`, `put` and `get` refuse a folder whose files have more in common than the folder.
 
+**Patterns.** An independent test found that `tree/*` takes `tree/d/x` to `out/x` if it matches only the folder `d`. [A refusal of that](../patches/fsspec-refuses-a-pattern-of-one-folder.patch)
+failed 12 cases of `fsspec.tests.abstract`, in 2025.2 and 2027.1, which require just that placing. It is what fsspec means by a pattern, so it stays.
+
 **Cost.** Such a call lists its source once more, and must name the file or the subfolder.
 
 **Test.** `test_a_depth_puts_no_file_in_its_folders_place`.
