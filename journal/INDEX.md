@@ -274,6 +274,7 @@
 - [A gateway that was cut off took a revoked token for ever](bugs/cut-off-gateway-took-a-revoked-token.md).
 - [A live upload that died with its gateway hid the name's object](bugs/dead-gateways-live-upload-hides-the-object.md).
 - [A download that had to be decoded waited for credit that was never given back](bugs/decoding-waits-for-unanswered-take-backs.md).
+- [Viewers that had left used up the share of their URL](bugs/departed-viewers-use-up-their-urls-share.md).
 - [A long copy failed when two gateways restarted in turn](bugs/drain-fails-a-repeated-copy.md).
 - [Requests that a draining gateway refused were not in the access log](bugs/draining-gateway-hides-its-refusals.md).
 - [The early 200 of a long copy hid its failure, and its version id](bugs/early-answer-to-a-copy-misleads.md).

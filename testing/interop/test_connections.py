@@ -94,6 +94,20 @@ class Connections(PrefixCase):
         time.sleep(2)
         self.assertEqual(direct.head_object(**self.at("index"))["ContentLength"], len(b"last"))
 
+    def test_p5_viewers_that_have_left_do_not_use_up_the_share_of_their_url(self):
+        self.use_front("--max-clients=64")
+        writing = self.prefix_url("", "PUT", "--live")
+        url = self.prefix_url("", "GET", "--follow", "--wait=10m")
+        self.start(writing + "live", "PUT", "Transfer-Encoding: chunked\r\n").sendall(
+            b"2\r\nab\r\n"
+        )
+        for _ in range(80):
+            with self.start(url + "live", "GET", "Range: bytes=1-1\r\n") as viewer:
+                seen = b""
+                while not seen.endswith(b"b\r\n"):
+                    seen += viewer.recv(4096) or self.fail(seen)
+                    self.assertNotIn(b"SlowDown", seen)
+
     def test_p5_viewers_that_have_left_give_up_their_places(self):
         self.use_front("--max-clients=4")
         url = self.prefix_url("", "GET,PUT", "--live", "--follow", "--wait=10m")

@@ -205,7 +205,7 @@ impl Access {
             .find(|(name, _)| ["signature", "x-amz-signature"].contains(&&**name));
         let url = request.extensions_mut().get::<ByPrefixUrl>().map(|it| it.url.id());
         let url = url.or(signature.map(|(_, value)| etag_digest(&value)));
-        Intake::of(request.extensions_mut())?.keep_place_for(&account, url)?;
+        Intake::of(request.extensions_mut())?.keep_place_for(&account, url).await?;
         Ok(account)
     }
 

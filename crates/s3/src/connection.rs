@@ -14,7 +14,7 @@ use hyper_util::rt::TokioIo;
 use keelhaul_mux::{Incoming, date_first_bytes};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncWrite};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::body::PIECE_BYTES;
@@ -151,7 +151,7 @@ where
     let patience = |lull| async move {
         match lull {
             Lull::Abandoned => {}
-            Lull::Parted => sleep(PARTING_TIME).await,
+            Lull::Parted => place.vacate_in(PARTING_TIME).await,
             // ffmpeg would write its next put into the closed connection, and never know.
             Lull::Idle if is_muted.load(Ordering::Relaxed) => drain.last_call().await,
             Lull::Idle => _ = timeout(IDLE_TIME, drain.last_call()).await,

@@ -107,9 +107,11 @@ impl Intake {
     }
 
     /// Keeps the connection from making room for a newer one, now that it has shown the rights of `account`.
-    pub(crate) fn keep_place_for(&self, account: &Account, url: Option<u64>) -> S3Result<()> {
-        let place = self.place.as_ref().filter(|_| !account.is_refused());
-        place.map_or(Ok(()), |it| it.keep_for(&account.key.access_key, url))
+    pub(crate) async fn keep_place_for(&self, account: &Account, url: Option<u64>) -> S3Result<()> {
+        match self.place.as_ref().filter(|_| !account.is_refused()) {
+            Some(place) => Box::pin(place.keep_for(&account.key.access_key, url)).await,
+            None => Ok(()),
+        }
     }
 
     pub(crate) fn has_signer(&self) -> bool {
@@ -225,7 +227,7 @@ impl Intake {
             });
         }
         let account = self.signer.get().ok_or_else(|| s3_error!(MalformedPOSTRequest))?;
-        self.keep_place_for(account, None)?;
+        self.keep_place_for(account, None).await?;
         let too_large = || s3_error!(EntityTooLarge, "A form may not exceed 32 MiB.");
         if copier.copied >= OWN_BYTES && self.set_aside.get().is_none() {
             let length = Some(self.length.unwrap_or(MAX_FORM_BYTES));

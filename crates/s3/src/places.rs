@@ -5,11 +5,13 @@
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use keelhaul_mux::Permit;
 use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
 use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout_at};
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Holder {
@@ -32,6 +34,9 @@ pub(crate) struct Places {
     /// How many access keys there are now.
     keys: Box<dyn Fn() -> usize + Send + Sync>,
     tally: Mutex<Tally>,
+    /// By when the viewers that have left so far should have given up their places.
+    vacated_by: Mutex<Instant>,
+    freed: Notify,
 }
 
 struct Tally {
@@ -52,6 +57,8 @@ impl Places {
         Arc::new(Self {
             keys: Box::new(keys),
             tally: Mutex::new(Tally { free: count, held: HashMap::new() }),
+            vacated_by: Mutex::new(Instant::now()),
+            freed: Notify::new(),
         })
     }
 
@@ -80,10 +87,34 @@ impl Place {
         }
     }
 
-    /// Keeps it from making room for a newer connection, unless that key or `url` has its share.
-    pub(crate) fn keep_for(&self, access_key: &str, url: Option<u64>) -> S3Result<()> {
+    /// Waits for `time`, after which its viewer counts as having left. Others wait for its place meanwhile.
+    pub(crate) async fn vacate_in(&self, time: Duration) {
+        // As long again, since that timer may be late.
+        *self.places.vacated_by.lock() = Instant::now() + 2 * time;
+        sleep(time).await;
+    }
+
+    /// Keeps it from making room for a newer connection, unless that key or `url` has its share
+    /// even without the viewers that have left.
+    pub(crate) async fn keep_for(&self, access_key: &str, url: Option<u64>) -> S3Result<()> {
+        let vacated_by = *self.places.vacated_by.lock();
+        loop {
+            let freed = self.places.freed.notified();
+            if self.try_keep_for(access_key, url) {
+                return Ok(());
+            } else if Instant::now() >= vacated_by {
+                return Err(s3_error!(
+                    SlowDown,
+                    "This key or URL has its share of the connections."
+                ));
+            }
+            _ = timeout_at(vacated_by, freed).await;
+        }
+    }
+
+    fn try_keep_for(&self, access_key: &str, url: Option<u64>) -> bool {
         if self.holders.get().is_some() {
-            return Ok(());
+            return true;
         }
         let key = Holder::Key(access_key.to_owned());
         let holders = Vec::from_iter(url.map(Holder::Url).into_iter().chain([key]));
@@ -94,14 +125,14 @@ impl Place {
                 && held.get(it).is_some_and(|count| *count >= it.share() * *free)
         };
         if holders.iter().any(has_share) {
-            return Err(s3_error!(SlowDown, "This key or URL has its share of the connections."));
+            return false;
         }
         *free -= 1;
         for holder in self.holders.get_or_init(|| holders) {
             *held.entry(holder.clone()).or_default() += 1;
         }
         self.permit.confirm();
-        Ok(())
+        true
     }
 }
 
@@ -115,5 +146,6 @@ impl Drop for Place {
                 held.insert(holder, count - 1);
             }
         }
+        self.places.freed.notify_waiters();
     }
 }
