@@ -19,9 +19,10 @@ that wait share one save, and if the lineage has not changed there is none.
 multiplied by the number of parts, up to 2 s. The rest lets an operator's change of settings through. Objects hold their turn meanwhile, so by arithmetic one mirror copies at most about 7,000 small objects
 a second from a busy source. None of this was timed.
 
-**What is left.** If two mirrors share one place, one may save an earlier lineage over the other's, until either saves again.
+**The same mistake.** Of two mirrors with one place, one that woke from a pause saved its old lineage over the other's. A lineage now replaces only one that was seen in the place before it was asked for.
 
-**Test.** `o_110_a_source_that_was_put_back_is_refused_though_the_mirror_was_killed_just_after_a_copy`.
+**Tests.** `o_110_a_source_that_was_put_back_is_refused_though_the_mirror_was_killed_just_after_a_copy`,
+`o_110_a_mirror_that_wakes_does_not_save_its_lineage_over_a_later_one`.
 
 ## A source that is resumed with its memory
 

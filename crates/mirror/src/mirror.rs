@@ -99,7 +99,7 @@ impl Mirror {
 
     /// Saves the place that a [run](Self::run) had reached, if the destination answers soon.
     pub async fn close(self) {
-        _ = timeout(LAST_SAVE_TIME, self.save()).await;
+        _ = timeout(LAST_SAVE_TIME, self.save(None)).await;
     }
 
     async fn show_lag(&self) {
@@ -133,7 +133,7 @@ impl Mirror {
             let keep_saving = async {
                 loop {
                     sleep(SAVE_EVERY).await;
-                    if !self.save().await? {
+                    if self.save(None).await?.is_none() {
                         return Ok::<(), Error>(());
                     }
                 }
@@ -162,35 +162,37 @@ impl Mirror {
             {
                 continue;
             }
-            if self.save().await? && has_caught_up {
+            if self.save(None).await?.is_some() && has_caught_up {
                 return Ok(());
             }
         }
     }
 
-    /// Follows the source's lineage, and saves it whenever a write waits for that. It ends if the source may
+    /// Follows the source's lineage and saves it, at once if a write waits for that. It ends if the source may
     /// have been put back, or the place is void.
     async fn keep_lineage(&self, clearance: &Clearance) -> Result<()> {
-        let mut saved = None;
+        let (mut saved, mut is_wanted) = (Vec::new(), false);
         loop {
-            let is_wanted = timeout(SAVE_EVERY, clearance.is_wanted()).await.is_ok();
+            is_wanted = is_wanted || timeout(SAVE_EVERY, clearance.is_wanted()).await.is_ok();
             let asked = Instant::now();
             match self.renew_lineage().await {
-                // The copies meet any outage too, and report it.
-                Ok(true) | Err(_) if !is_wanted => continue,
                 Ok(true) => {}
+                // The copies meet any outage too, and report it.
+                Err(_) if !is_wanted => continue,
                 result => return result.map(drop),
             }
-            let lineage = Some(self.place.borrow().lineage.clone());
+            let lineage = self.place.borrow().lineage.clone();
             let is_new = saved != lineage;
-            if is_new && !self.save().await? {
-                return Ok(());
-            }
-            clearance.give(asked);
             if is_new {
-                saved = lineage;
-                let rest = Duration::from_millis(rand::random_range(REST_MS));
-                sleep(SAVE_EVERY.min(rest * self.route.part.count())).await;
+                let Some(now) = self.save(Some(&saved)).await? else { return Ok(()) };
+                saved = now;
+            }
+            if saved == lineage {
+                clearance.give(asked);
+                if std::mem::take(&mut is_wanted) && is_new {
+                    let rest = Duration::from_millis(rand::random_range(REST_MS));
+                    sleep(SAVE_EVERY.min(rest * self.route.part.count())).await;
+                }
             }
         }
     }
@@ -216,17 +218,18 @@ impl Mirror {
         Ok(are_known)
     }
 
-    /// Says whether it did. A recovery of the destination voids the place.
-    async fn save(&self) -> Result<bool> {
+    /// As [`place::advance`], and gives the lineage that is now saved. A recovery of the destination voids the place.
+    async fn save(&self, earlier: Option<&[u8]>) -> Result<Option<Vec<u8>>> {
         let _alone = self.saving.lock().await;
         let place = self.place.borrow().clone();
         if !place.cursor.is_empty()
-            && let Some(saves) = place::advance(&self.dest, &self.route, &place).await?
+            && let Some(saved) = place::advance(&self.dest, &self.route, &place, earlier).await?
         {
-            self.place.send_modify(|place| place.saves = saves);
-            return Ok(self.dest.origin().await.map_err(Error::Dest)? == place.dest_origin);
+            self.place.send_modify(|place| place.saves = saved.saves);
+            let origin = self.dest.origin().await.map_err(Error::Dest)?;
+            return Ok((origin == place.dest_origin).then_some(saved.lineage));
         }
-        Ok(false)
+        Ok(None)
     }
 
     async fn find_place(&self, is_once: bool) -> Result<Option<Place>> {

@@ -1,11 +1,9 @@
 //! How far a mirror has got. That is kept in a document of the destination's bucket, so it outlasts the
 //! mirror's machine and the source, and ends with the objects that it speaks of.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-
 use keelhaul_client::{Client, ErrorKind};
 use keelhaul_model::mirror::Place;
+use parking_lot::Mutex;
 use prost::Message;
 
 use crate::error::{Error, Result};
@@ -55,16 +53,26 @@ pub(crate) async fn begin(dest: &Client, route: &Route, place: Place) -> Result<
     store(dest, route, |_| encode(route, place.clone())).await
 }
 
-/// Saves it and gives its new count of saves, unless the place that it follows from has gone. So may the
-/// objects have, with their bucket or their disk.
-pub(crate) async fn advance(dest: &Client, route: &Route, place: &Place) -> Result<Option<u64>> {
-    let counted = AtomicU64::new(0);
+/// Saves it and gives it as saved, unless the place that it follows from has gone. So may the objects have,
+/// with their bucket or their disk.
+///
+/// Another mirror may have saved a later lineage. So this one's is saved only in place of an `earlier` one,
+/// which was seen there before the source was asked for this.
+pub(crate) async fn advance(
+    dest: &Client,
+    route: &Route,
+    place: &Place,
+    earlier: Option<&[u8]>,
+) -> Result<Option<Place>> {
+    let saved = Mutex::new(None);
     let edit = |content: Vec<u8>| {
-        counted.store(0, Relaxed);
+        *saved.lock() = None;
         match decode(&content).filter(|it| it.id == place.id) {
-            Some(Place { saves, .. }) if saves >= place.saves => {
-                counted.store(saves + 1, Relaxed);
-                encode(route, Place { saves: saves + 1, ..place.clone() })
+            Some(Place { saves, lineage, .. }) if saves >= place.saves => {
+                let lineage =
+                    if earlier == Some(&lineage) { place.lineage.clone() } else { lineage };
+                let next = Place { saves: saves + 1, lineage, ..place.clone() };
+                encode(route, saved.lock().insert(next).clone())
             }
             // Or its count would rise again, and another mirror would not notice.
             Some(older) => encode(route, Place { id: rand::random(), ..older }),
@@ -72,7 +80,7 @@ pub(crate) async fn advance(dest: &Client, route: &Route, place: &Place) -> Resu
         }
     };
     store(dest, route, edit).await?;
-    Ok(Some(counted.into_inner()).filter(|saves| *saves > 0))
+    Ok(saved.into_inner())
 }
 
 fn decode(content: &[u8]) -> Option<Place> {

@@ -51,8 +51,13 @@ impl Start<'_> {
             let since = self.since(&saved, &place).await?;
             if since == Since::WentBack {
                 if !saved.is_refused {
-                    place::advance(self.dest, self.route, &Place { is_refused: true, ..saved })
-                        .await?;
+                    place::advance(
+                        self.dest,
+                        self.route,
+                        &Place { is_refused: true, ..saved },
+                        None,
+                    )
+                    .await?;
                 }
                 return Err(Error::SourceWentBack);
             } else if !losses.are_known_to(&saved, None) {
@@ -61,7 +66,7 @@ impl Start<'_> {
                 let Place {
                     cursor, compared_to, adopted_ms, lineage, dest_losses, lost_names, ..
                 } = place;
-                let lacks_deletes = *deletes && !saved.deletes;
+                let (lacks_deletes, earlier) = (*deletes && !saved.deletes, saved.lineage.clone());
                 place = Place {
                     deletes: *deletes,
                     adopted_ms,
@@ -85,8 +90,7 @@ impl Start<'_> {
                 place.dest_cursor = self
                     .prepare_comparison(lacks_deletes || place.complete_ms.is_none(), reason)
                     .await?;
-                let saves = place::advance(self.dest, self.route, &place).await?;
-                return Ok(saves.map(|saves| Place { saves, ..place }));
+                return place::advance(self.dest, self.route, &place, Some(&earlier)).await;
             } else {
                 reason = "the destination has been recovered";
             }

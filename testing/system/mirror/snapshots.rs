@@ -7,6 +7,7 @@ use keelhaul_client::WatchFrom;
 use keelhaul_lab::{Cluster, eventually};
 use keelhaul_model::BucketId;
 use keelhaul_rules::format::keys::NamePosition;
+use rustix::process::Signal;
 
 use crate::sites::{BUCKET, Running, Site, mirror, single};
 
@@ -115,4 +116,33 @@ async fn a_shard_that_was_removed_and_added_again_is_not_taken_for_one_that_was_
     put_all(&east, 2).await;
     east.mirror_once(&west, "");
     assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_110_a_mirror_that_wakes_does_not_save_its_lineage_over_a_later_one() {
+    let [east, west] = Site::several([sharded, single]);
+    east.cluster.wait_healthy();
+    let sleeper = Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
+    east.put("a", 1).await;
+    west.await_equal(&east).await;
+    sleeper.signal(Signal::STOP);
+    let put_back = snapshot(&east.cluster);
+    east.put("a", 9).await;
+    east.mirror_once(&west, "");
+
+    east.cluster.kill_all();
+    let revision = async || west.client.bucket_settings(BUCKET).await.unwrap().revision;
+    let before = revision().await;
+    sleeper.signal(Signal::CONT);
+    // It may give up on the source before it saves.
+    let saved = async { while revision().await == before {} };
+    _ = tokio::time::timeout(Duration::from_secs(5), saved).await;
+    drop(sleeper);
+
+    put_back();
+    east.put("a", 2).await;
+    east.put("a", 3).await;
+    await_empty_feed(&east).await;
+    east.mirror_fails(&west, "--once", 1, "recovered or replaced");
+    assert_eq!(west.contents(BUCKET).await["a"].0, 9);
 }
