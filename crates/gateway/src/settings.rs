@@ -10,6 +10,7 @@ use std::time::Duration;
 use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
+use keelhaul_model::mirror::Place;
 use keelhaul_model::object::configure_bucket::{Change, Document};
 use keelhaul_model::object::{
     BucketSettings, ConfigureBucket, CreateBucket, IdempotencyKey, LifecycleRule, Versioning,
@@ -85,6 +86,10 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         }
     }
     let permit = if is_of_map || is_of_log { Some(queue_for_lifecycle(call).await?) } else { None };
+    let is_place =
+        matches!(&changes[..], [Change::Document(it)] if it.name.starts_with(Place::PREFIX));
+    // Nobody acts on a copy of a mirror's place, and the mirror's writes wait for this answer.
+    let lease = if is_place { Duration::ZERO } else { SETTINGS_LEASE };
     let is_of_lifecycle = changes.iter().any(|it| matches!(it, Change::Lifecycle(_)));
     commit(catalog, bucket, (revision, request.call), changes, clock::long_past(call.gateway))
         .await?;
@@ -98,7 +103,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         if permit.is_some() {
             copy_to_map(catalog, bucket, &[]).await?;
         }
-        tokio::join!(end_turn(permit), sleep(SETTINGS_LEASE));
+        tokio::join!(end_turn(permit), sleep(lease));
         if is_of_log {
             log::await_every_gateway(call).await?;
         }
