@@ -15,6 +15,9 @@ The first draft copied every lone page. But a page is also alone when its other 
 pushed later pages out with older ones. Pages have no date, and a date would be a new format. So a log takes copies only up to three quarters of its
 room, or an eighth of it when a node has been lost, and the latest of each source come first.
 
+An independent test of this fix found three gaps. A drain left out the oldest quarter of a log though new nodes had room. A keeper that took over from one that had died with a
+storage node saw no loss, and so made no room. And a page that a full file system refused was offered to no other node. The last has no test in the suites.
+
 **A lead that did not hold,** by reading alone. A second restore may choose a successor whose bytes are gone. Versions rise across restores, so a later one is
 recorded whenever that name has an object at the time. If it has none, this is a lost delete.
 
@@ -23,6 +26,7 @@ half million pages. That was not timed on a large cluster. After a disk is repla
 collection waits for the slower. A drain of a full log hands over only its later part.
 
 **Tests.** `successors_are_found_though_every_disk_has_been_emptied_in_turn`, `a_drain_keeps_both_copies_of_the_latest_pages`,
+`a_drain_keeps_the_oldest_pages_too_if_other_nodes_have_room`, `a_new_keeper_makes_up_for_a_node_that_has_died_with_the_last`,
 `a_page_goes_twice_to_one_domain_only_if_no_other_takes_it`.
 
 **Topic:** In the keeper and storage.

@@ -24,8 +24,11 @@ pub(super) struct Recount {
 
 impl Recount {
     pub(super) fn new(keeper: &Keeper, observations: Observations) -> Self {
-        keeper.counted_disks.note(&keeper.map());
-        Self { observations, counted: BTreeMap::new() }
+        let map = keeper.map();
+        keeper.counted_disks.note(&map);
+        // Any of these may have been lost together with the last leader.
+        let relied_on = map.storage_nodes.iter().filter(|it| !it.drained);
+        Self { observations, counted: relied_on.map(|it| (it.id, 0)).collect() }
     }
 }
 

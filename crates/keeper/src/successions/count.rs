@@ -3,7 +3,7 @@
 //! A page has no date, and a copy goes to the new end of its log. So an old page could push out later
 //! ones. The latest of each log therefore come first, and a full log is given only a little.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::future::ready;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
@@ -14,6 +14,7 @@ use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind, NodeId};
 use keelhaul_mux::tls::Dialect;
 use keelhaul_node::Role;
+use parking_lot::Mutex;
 
 use super::{DOMAINS, PARALLEL_PAGES};
 use crate::Keeper;
@@ -31,19 +32,23 @@ pub(crate) async fn make_up(
     nodes: &[&StorageNode],
     has_shrunk: bool,
 ) -> Result<(), Error> {
-    let mut from = Some(0);
+    let (mut from, full) = (Some(0), Mutex::new(HashSet::new()));
     while let Some(first) = from {
         let mut count =
             Count { logs: Vec::new(), short: BTreeMap::new(), from: first, until: None };
         for node in nodes {
             count.read(keeper, node).await?;
         }
-        for (log, targets) in count.logs.iter().zip(count.plan(has_shrunk)) {
+        let known_full = full.lock().clone();
+        for (log, targets) in count.logs.iter().zip(count.plan(has_shrunk, &known_full)) {
             if !targets.is_empty() {
-                for_each_page(keeper, log.node, |page| copy(keeper, page, &targets)).await?;
+                for_each_page(keeper, log.node, |page| copy(keeper, page, &targets, &full)).await?;
             }
         }
-        from = count.until;
+        // What a full file system has refused is planned for again.
+        if *full.lock() == known_full {
+            from = count.until;
+        }
     }
     Ok(())
 }
@@ -108,38 +113,49 @@ impl<'a> Count<'a> {
         let width = (self.until.unwrap_or(u64::MAX) - self.from) as f64;
         let unused = (ROOMY * room - bytes) * width / (u64::MAX - self.from) as f64;
         let yielded = if must_yield { YIELDED * room * width / u64::MAX as f64 } else { 0.0 };
-        if log.node.draining { 0 } else { unused.max(yielded) as u64 }
+        unused.max(yielded) as u64
     }
 
     /// For each log. A page goes to those nodes of other domains which have the most room.
-    fn plan(&self, must_yield: bool) -> Vec<Targets> {
-        let mut free = Vec::from_iter(self.logs.iter().map(|log| self.free_in(log, must_yield)));
+    fn plan(&self, must_yield: bool, full: &HashSet<NodeId>) -> Vec<Targets> {
+        let takers = self.logs.iter().filter(|it| !it.node.draining && !full.contains(&it.node.id));
+        // Each with what it may be given, and how much of that would push other pages out.
+        let mut takers = Vec::from_iter(takers.map(|log| {
+            let free = self.free_in(log, must_yield);
+            (log.node, free, free - self.free_in(log, false))
+        }));
         let age = |it: &Found| self.logs[it.log].bytes - it.offset;
         let mut short = Vec::from_iter(self.short.iter().filter_map(|(k, it)| Some((*k, (*it)?))));
-        short.retain(|(_, it)| age(it) as f64 <= ROOMY * self.logs[it.log].room as f64);
         short.sort_unstable_by_key(|(_, it)| age(it));
         let mut plan = vec![Targets::new(); self.logs.len()];
-        for (hash, Found { log, size, .. }) in short {
+        for (hash, found @ Found { log, size, .. }) in short {
+            let is_old = age(&found) as f64 > ROOMY * self.logs[log].room as f64;
             let holder = self.logs[log].node;
             let mut domains = Vec::from_iter((!holder.draining).then_some(&holder.domain));
             while domains.len() < DOMAINS
-                && let Some((to, free)) = (self.logs.iter().zip(&mut free))
-                    .filter(|(to, free)| **free > 0 && !domains.contains(&&to.node.domain))
-                    .max_by_key(|(_, free)| **free)
+                && let Some((to, free, _)) = (takers.iter_mut())
+                    .filter(|(_, free, yielded)| *free > if is_old { *yielded } else { 0 })
+                    .filter(|(to, ..)| !domains.contains(&&to.domain))
+                    .max_by_key(|(_, free, _)| *free)
             {
                 *free = free.saturating_sub(size.into());
-                domains.push(&to.node.domain);
-                plan[log].entry(hash).or_default().push(to.node.id);
+                domains.push(&to.domain);
+                plan[log].entry(hash).or_default().push(to.id);
             }
         }
         plan
     }
 }
 
-async fn copy(keeper: &Keeper, page: Bytes, targets: &Targets) -> Result<(), Error> {
+async fn copy(
+    keeper: &Keeper,
+    page: Bytes,
+    targets: &Targets,
+    full: &Mutex<HashSet<NodeId>>,
+) -> Result<(), Error> {
     for &node in targets.get(&hash(&page)).into_iter().flatten() {
         match keeper.storage.keep_successions(node, &page).await {
-            Err(error) if error.kind == ErrorKind::StorageFull => {}
+            Err(error) if error.kind == ErrorKind::StorageFull => _ = full.lock().insert(node),
             result => result?,
         }
     }
