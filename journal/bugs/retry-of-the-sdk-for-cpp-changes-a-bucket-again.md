@@ -7,9 +7,12 @@
 **Fix.** Whoever manages a bucket may send the delete of `?settings` whose condition no version can meet (O-43). A creation has its id for a key, and leaves its marks once the bucket exists.
 A later one with that id makes the bucket only if the marks show that it is a new call.
 
-**What was rejected.** To look at the marks first would note a refusal, and so hold every creation up for 2 s. To refuse every retry would fail a creation whose first attempt never arrived.
+**The first fix was too slow.** To look for marks in a missing bucket noted a refusal, which held the creation up for 3 s (O-74). That is the SDK's timeout, and one of eight forked pyarrow jobs
+that each made and deleted a bucket got 500. Those lookups now note nothing. Only that trial showed it, since the suites do not assert on speed.
 
-**Cost.** A creation by that SDK needs the shard of that name too. A forked worker that makes a deleted bucket again waits for up to 3 s. Two that make one at the same moment may both get 200, as in S3's first region.
+**What was rejected.** To refuse every retry would fail a creation whose first attempt never arrived.
+
+**Cost.** A creation by that SDK needs the shard of that name too. Two that make one at the same moment may both get 200, as in S3's first region.
 
 **What is left.** If a front dies between a later worker's creation and its mark, and the bucket is deleted before libcurl's immediate resend arrives, that makes it again. This was found by reading, and not shown.
 

@@ -9,7 +9,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::limits::FIRST_QUESTION;
+use keelhaul_model::limits::{FIRST_QUESTION, SETTINGS_NAME};
 use keelhaul_model::{Stamp, now_ms};
 use tokio::time::Instant;
 
@@ -45,6 +45,10 @@ impl Buckets<'_> {
         key: &WriteKey,
         retry: &Retry,
     ) -> Result<Found> {
+        // These only look for receipts (O-43), and a note would hold up the creation that follows.
+        if object == SETTINGS_NAME && key.passing && !key.keeps_refusal {
+            return Ok(Found::Nothing);
+        }
         let (bucket, object) = (Bytes::copy_from_slice(bucket), object.to_owned());
         let note = Action::NoteRefusal(NoteRefusal { bucket, object, key: *key });
         // Doubts about the note are not doubts about the caller's write.
