@@ -2,7 +2,7 @@
 
 **Found by** an independent reading of the gateway's fixes.
 
-**How it showed.** While a shard could confirm nothing, each waiting completion of a multipart upload held 1.5 MiB that new requests could not have.
+**How it showed.** While a shard could confirm nothing, each waiting completion of a multipart upload held 1.5 MiB that new requests could not have. Sixteen took 25 MiB, and now take 1.
 
 **Cause.** The charge for reading many parts at once lasted until its function returned.
 

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use keelhaul_client::{ListOptions, MultipartId, MultipartInfo, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
 use keelhaul_lab::one_minute::eventually;
-use keelhaul_lab::{Builder, Cluster, KIB, MIB, random_bytes};
+use keelhaul_lab::{Builder, Cluster, KIB, MIB, eventually_within, random_bytes};
 
 use crate::rude::{OBJECTS, Rude, Stalled, TENANT, UPLOADS};
 
@@ -190,12 +190,14 @@ async fn a_completion_does_not_keep_the_memory_for_its_parts_through_its_commit(
     let held = || cluster.metric("gateway-0", "keelhaul_memory_overhead_bytes") as usize;
     let before = held();
     // No commit can be confirmed.
-    cluster.names("storage").iter().for_each(|node| cluster.pause(node));
+    ["storage-1", "storage-2"].iter().for_each(|node| cluster.pause(node));
     let complete = uploads.iter().map(|(parts, it)| it.complete(parts, Default::default()));
     let watch = async {
         // Time for them to take it. If they are slower, the test only proves less.
         tokio::time::sleep(Duration::from_secs(3)).await;
-        eventually("their memory is free", async || held() < before + 8 * MIB).await;
+        // After longer, they would have given up their first attempts.
+        let is_free = async || held() < before + 8 * MIB;
+        eventually_within(Duration::from_secs(15), "their memory is free", is_free).await;
     };
     tokio::select! {
         completed = join_all(complete) => panic!("they are answered: {completed:?}"),
