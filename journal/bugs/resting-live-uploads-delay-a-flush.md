@@ -14,5 +14,6 @@ grown within a second, and the first script has passed since. With 2.3 s between
 **Cost.** While waits are scarce, a replica that hangs can delay such a flush by 3 s.
 
 **Tests.** `p5_d_thousands_of_followed_uploads_that_rest_hold_up_none_that_grows` and `l_d_each_resting_upload_is_awaited_somewhere_though_no_node_has_waits_for_all`.
+[The script](../../testing/known-bugs/transport/resting-live-uploads-delay-a-flush.py) of what is left is expected to fail.
 
 **Topic:** In gateways and the S3 front.
