@@ -7,7 +7,7 @@
 //! stops after the shortest. A gateway also stops, for good, once it meets storage nodes of a later
 //! generation in two domains.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -87,9 +87,9 @@ struct State {
     has_missed_a_revocation: bool,
     /// It has been uninformed, and [`Lease::Root`] has not been renewed since.
     was_uninformed: bool,
-    /// The wall clocks of half of the storage nodes had all reached this date by then.
+    /// The wall clocks of half of the storage domains had all reached this date by then.
     others_date: (u64, Instant),
-    /// None of those clocks had passed this date by then.
+    /// Those of half of them had not passed this date by then.
     others_latest: (u64, Instant),
 }
 
@@ -134,13 +134,13 @@ impl Contact {
         });
     }
 
-    /// A date that has surely come, unless half of the storage nodes have fast clocks.
+    /// A date that has surely come, unless half of the storage domains have fast clocks.
     pub(crate) fn others_date_ms(&self) -> u64 {
         let (date_ms, at) = self.0.borrow().others_date;
         date_ms.saturating_add(at.elapsed().as_millis() as u64)
     }
 
-    /// How far this gateway's clock is surely ahead of those of half of the storage nodes.
+    /// How far this gateway's clock is surely ahead of those of half of the storage domains.
     pub(crate) fn lead_ms(&self) -> u64 {
         let (date_ms, at) = self.0.borrow().others_latest;
         // Both dates and the time since were rounded down.
@@ -311,23 +311,45 @@ async fn enough_serve(
         }
     };
     let mut answers = stream::iter(0..all.len()).map(ask).buffer_unordered(PARALLEL_QUESTIONS);
-    let (mut heard, mut earliest_ms, mut latest_ms) = (Vec::new(), u64::MAX, 0);
-    let asked = Instant::now();
-    while let Some(answer) = answers.next().await {
-        let Some((at, date_ms)) = answer else { continue };
-        heard.push(all[at]);
-        (earliest_ms, latest_ms) = (earliest_ms.min(date_ms), latest_ms.max(date_ms));
-        if suffice(&heard, &all) {
-            if heard.len() >= all.len().min(2) {
-                contact.0.send_modify(|state| {
-                    state.others_date = (earliest_ms, Instant::now());
-                    state.others_latest = (latest_ms, asked);
-                });
-            }
-            return true;
-        }
+    let (mut heard, mut dates, asked) = (Vec::new(), Vec::new(), Instant::now());
+    while heard.is_empty() || !suffice(&heard, &all) {
+        let Some(answer) = answers.next().await else { return all.is_empty() };
+        heard.extend(answer.map(|(at, _)| all[at]));
+        dates.extend(answer);
     }
-    all.is_empty()
+    // The first to answer may share a wrong clock, with one another or with this gateway.
+    let rest = async {
+        while let Some(answer) = answers.next().await {
+            dates.extend(answer);
+        }
+    };
+    _ = timeout(CHECK_EVERY / 2, rest).await;
+    let dates = dates.into_iter().map(|(at, date_ms)| (&*all[at].domain, date_ms));
+    if let Some((reached_ms, unpassed_ms)) = agreed_dates(dates, domains(&all)) {
+        contact.0.send_modify(|state| {
+            state.others_date = (reached_ms, Instant::now());
+            state.others_latest = (unpassed_ms, asked);
+        });
+    }
+    true
+}
+
+/// The latest date that half of the `domains` have reached, and the earliest that half have not passed.
+/// One machine's clock decides neither, unless there is no other domain.
+fn agreed_dates<'a>(
+    dates: impl Iterator<Item = (&'a str, u64)>,
+    domains: usize,
+) -> Option<(u64, u64)> {
+    let mut spans = BTreeMap::new();
+    for (domain, date_ms) in dates {
+        let (earliest, latest) = spans.entry(domain).or_insert((date_ms, date_ms));
+        (*earliest, *latest) = (date_ms.min(*earliest), date_ms.max(*latest));
+    }
+    let (mut earliest, mut latest): (Vec<_>, Vec<_>) = spans.into_values().unzip();
+    earliest.sort_unstable_by(|a, b| b.cmp(a));
+    latest.sort_unstable();
+    let last = domains.div_ceil(2).max(domains.min(2)).checked_sub(1)?;
+    Some((*earliest.get(last)?, latest[last]))
 }
 
 /// Those that have joined the cluster, and have not left it.
@@ -372,6 +394,20 @@ mod tests {
         };
         assert!(suffice(2, "abc") && suffice(2, "abcd") && suffice(4, "aaabc") && suffice(1, "a"));
         assert!(!suffice(1, "abc") && !suffice(2, "abcde") && !suffice(3, "aaabc"));
+    }
+
+    #[test]
+    fn the_clock_of_one_domain_decides_no_date() {
+        let agreed = |dates: &[(&str, u64)], domains| agreed_dates(dates.iter().copied(), domains);
+        assert_eq!(agreed(&[("a", 90), ("a", 90)], 3), None);
+        assert_eq!(agreed(&[("a", 90), ("a", 90), ("b", 50)], 3), Some((50, 90)));
+        for wrong in [10, 90] {
+            assert_eq!(
+                agreed(&[("a", wrong), ("a", wrong), ("b", 50), ("c", 50)], 3),
+                Some((50, 50))
+            );
+        }
+        assert_eq!(agreed(&[("a", 50), ("a", 90)], 1), Some((50, 90)));
     }
 
     #[test]
