@@ -6,12 +6,13 @@
 
 **Cause.** Tagging gives a version a higher number. Its garbage note is filed under the last, and readers looked only under the one that they had.
 
-**Fix.** A read that finds nothing, and each renewal, also looks at the name's next note, and takes it if that version has had the number. No record has changed.
+**Fix.** A read that finds nothing, and each renewal, also looks at the name's next notes, and takes the one whose version has had the number. An independent test showed that to look at only one
+fails if the version came back because a newer one was removed. No record has changed.
 
-**Cost.** One more read of the catalog for each renewal, and for each read of a version that is gone.
+**Cost.** One or two more reads of the catalog for each renewal, and for each read of a version that is gone.
 
-**What is left.** If the version came back because newer ones were removed, and one of those still has a note, that note hides it.
+**What is left.** If the version came back because newer ones were removed, and over 31 of those still have notes, they hide it.
 
-**Test.** `p4_d_a_replaced_version_is_read_and_renewed_by_each_number_that_it_has_had`.
+**Tests.** `p4_d_a_replaced_version_is_read_and_renewed_by_each_number_that_it_has_had` and `p4_d_the_note_of_a_removed_version_hides_none_that_came_back`.
 
 **Topic:** In the catalog.

@@ -19,6 +19,10 @@ use crate::map::routes::Range;
 use crate::transport::{Query, Work};
 use crate::{BucketName, Error, Result, WriteKey};
 
+/// Between two numbers of a version lie those of newer ones that were removed. More gets past more of
+/// those, and costs more for each read of a busy name's version that is gone.
+const MOST_NOTES_SEARCHED: u32 = 32;
+
 /// One attempt at a set.
 #[derive(Clone, Debug, Default)]
 pub struct SetRequest {
@@ -104,15 +108,25 @@ impl Objects<'_> {
         let retry = &mut buckets.router.retry();
         let (bucket, at) = buckets.locate(bucket, name, retry).await?;
         let [from, until] = [version, Version(u64::MAX)].map(|it| at.garbage(Note::Version(it)));
-        let query = |range: &Range| Query {
-            keys: vec![keys::generation(&range.start, bucket.id)],
-            ..Query::span(from.clone(), keys::just_after(&until).into(), Some(1))
-        };
-        let (.., answer) =
-            buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;
-        let note = answer.rows.first().map(|(_, value)| decode(value)).transpose()?;
-        let object = of_this_bucket(note, &answer.values[0])?.and_then(object_of);
-        Ok(object.filter(|it| it.info.answers_to(version.0)))
+        for limit in [1, MOST_NOTES_SEARCHED] {
+            let query = |range: &Range| Query {
+                keys: vec![keys::generation(&range.start, bucket.id)],
+                ..Query::span(from.clone(), keys::just_after(&until).into(), Some(limit))
+            };
+            let (.., answer) =
+                buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;
+            for (_, note) in &answer.rows {
+                let object =
+                    of_this_bucket(Some(decode(note)?), &answer.values[0])?.and_then(object_of);
+                if object.as_ref().is_some_and(|it| it.info.answers_to(version.0)) {
+                    return Ok(object);
+                }
+            }
+            if answer.rows.is_empty() {
+                break;
+            }
+        }
+        Ok(None)
     }
 
     /// A version that is current or kept (O-132).

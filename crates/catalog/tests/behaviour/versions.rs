@@ -270,3 +270,22 @@ async fn p4_d_a_replaced_version_is_read_and_renewed_by_each_number_that_it_has_
         assert_ne!(notes().await, before, "{number} renews no note");
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_d_the_note_of_a_removed_version_hides_none_that_came_back() {
+    let world = World::start().await;
+    let gateway = world.gateway();
+    configure(&gateway, FOREVER).await;
+    gateway.put("a", new_key(), "first").await.unwrap();
+    gateway.put("a", new_key(), "second").await.unwrap();
+    remove(&gateway, "a", 2).await.unwrap();
+    let mut under_its_id = gateway.notes().await;
+    under_its_id.retain(|it| it.version == Some(Version(1)));
+    assert_eq!(under_its_id.len(), 1);
+    gateway.collector().remove_notes(&under_its_id).await.unwrap();
+    remove(&gateway, "a", 1).await.unwrap();
+    assert_eq!(
+        gateway.objects().get_version(BUCKET, "a", Version(1)).await.unwrap().info.version,
+        3
+    );
+}
