@@ -203,17 +203,14 @@ func (u *undo) plan(page *pb.VersionPage, took time.Duration) (doubt string) {
 	return ""
 }
 
-// isWrittenMeanwhile goes by the clock of the page's gateway, and by the cluster's others if those are behind.
+// isWrittenMeanwhile goes by the clock of the page's gateway.
 func (u *undo) isWrittenMeanwhile(info *pb.ObjectInfo, page *pb.VersionPage, took time.Duration) bool {
-	endedMs := page.TimeMs + uint64(took.Milliseconds()) + 1
-	isWithin := func(ms uint64) bool { return u.beganMs < ms && ms <= endedMs }
 	dateMs := info.GetModifiedMs()
-	committedMs := cmp.Or(info.GetPast().GetCommittedMs(), dateMs)
-	if isWithin(dateMs) || isWithin(dateMs+page.LeadMs) || isWithin(committedMs) || isWithin(committedMs+page.LeadMs) {
-		return true
+	if dateMs <= page.TimeMs+uint64(took.Milliseconds())+1 {
+		return dateMs > u.beganMs
 	}
 	// A later date is that of a gateway whose clock is ahead.
-	return u.hasListed && dateMs > endedMs && committedMs > u.beganMs
+	return u.hasListed && cmp.Or(info.GetPast().GetCommittedMs(), dateMs) > u.beganMs
 }
 
 func (u *undo) wants(entry *pb.VersionEntry) bool {

@@ -26,10 +26,10 @@ func TestAnUndoDoesNotTakeAFastClockForALaterWrite(t *testing.T) {
 
 func TestAnUndoSparesWhatWasWrittenSinceItBegan(t *testing.T) {
 	for _, c := range []struct {
-		modifiedMs, leadMs uint64
-		want               UndoOutcome
-	}{{49_900, 0, Restored}, {50_100, 0, WrittenMeanwhile}, {29_900, 20_000, Restored}, {30_100, 20_000, WrittenMeanwhile}} {
-		page := &pb.VersionPage{TimeMs: 51_000, LeadMs: c.leadMs, Entries: []*pb.VersionEntry{
+		modifiedMs uint64
+		want       UndoOutcome
+	}{{49_900, Restored}, {50_100, WrittenMeanwhile}} {
+		page := &pb.VersionPage{TimeMs: 51_000, Entries: []*pb.VersionEntry{
 			{Name: "a", Object: &pb.ObjectInfo{Version: 2, ModifiedMs: c.modifiedMs}},
 			{Name: "a", Object: &pb.ObjectInfo{Version: 1}, ReplacedMs: &c.modifiedMs},
 		}}

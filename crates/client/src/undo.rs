@@ -128,22 +128,17 @@ fn spared(name: &str) -> Error {
 struct Meanwhile {
     began_ms: u64,
     ended_ms: u64,
-    /// How far that clock is ahead of the cluster's others.
-    lead_ms: u64,
     is_first_page: bool,
 }
 
 impl Meanwhile {
     fn has(&self, info: &ObjectInfo) -> bool {
-        let Self { began_ms, ended_ms, lead_ms, is_first_page } = *self;
-        let committed_ms = info.past.as_ref().and_then(|it| it.committed_ms);
-        let is_within = |ms: u64| began_ms < ms && ms <= ended_ms;
+        if info.modified_ms <= self.ended_ms {
+            return info.modified_ms > self.began_ms;
+        }
         // A later date is that of a gateway whose clock is ahead.
-        let date_ms =
-            committed_ms.filter(|_| info.modified_ms > ended_ms).unwrap_or(info.modified_ms);
-        let mut dates = committed_ms.into_iter().chain([info.modified_ms]);
-        dates.any(|ms| is_within(ms) || is_within(ms.saturating_add(lead_ms)))
-            || !is_first_page && date_ms > began_ms
+        let committed_ms = info.past.as_ref().and_then(|it| it.committed_ms);
+        !self.is_first_page && committed_ms.unwrap_or(info.modified_ms) > self.began_ms
     }
 }
 
@@ -292,7 +287,7 @@ impl Planner {
         }
         self.began_ms = Some(began_ms);
         let ended_ms = page.time_ms.saturating_add(milliseconds(took) + 1);
-        Ok(Meanwhile { began_ms, ended_ms, lead_ms: page.lead_ms, is_first_page })
+        Ok(Meanwhile { began_ms, ended_ms, is_first_page })
     }
 
     /// Fails if what is to be done about a name depends on a date that is in doubt.

@@ -89,8 +89,6 @@ struct State {
     was_uninformed: bool,
     /// The wall clocks of half of the storage domains had all reached this date by then.
     others_date: (u64, Instant),
-    /// Those of half of them had not passed this date by then.
-    others_latest: (u64, Instant),
 }
 
 #[derive(Clone, Copy)]
@@ -117,7 +115,6 @@ impl Contact {
             has_missed_a_revocation: false,
             was_uninformed: false,
             others_date: (0, Instant::now()),
-            others_latest: (u64::MAX, Instant::now()),
         }))
     }
 
@@ -138,13 +135,6 @@ impl Contact {
     pub(crate) fn others_date_ms(&self) -> u64 {
         let (date_ms, at) = self.0.borrow().others_date;
         date_ms.saturating_add(at.elapsed().as_millis() as u64)
-    }
-
-    /// How far this gateway's clock is surely ahead of those of half of the storage domains.
-    pub(crate) fn lead_ms(&self) -> u64 {
-        let (date_ms, at) = self.0.borrow().others_latest;
-        // Both dates and the time since were rounded down.
-        now_ms().saturating_sub(date_ms.saturating_add(at.elapsed().as_millis() as u64 + 2))
     }
 
     /// Whether even the streams that are open must stand still, since their tokens may have been revoked.
@@ -311,7 +301,7 @@ async fn enough_serve(
         }
     };
     let mut answers = stream::iter(0..all.len()).map(ask).buffer_unordered(PARALLEL_QUESTIONS);
-    let (mut heard, mut dates, asked) = (Vec::new(), Vec::new(), Instant::now());
+    let (mut heard, mut dates) = (Vec::new(), Vec::new());
     while heard.is_empty() || !suffice(&heard, &all) {
         let Some(answer) = answers.next().await else { return all.is_empty() };
         heard.extend(answer.map(|(at, _)| all[at]));
@@ -325,31 +315,23 @@ async fn enough_serve(
     };
     _ = timeout(CHECK_EVERY / 2, rest).await;
     let dates = dates.into_iter().map(|(at, date_ms)| (&*all[at].domain, date_ms));
-    if let Some((reached_ms, unpassed_ms)) = agreed_dates(dates, domains(&all)) {
-        contact.0.send_modify(|state| {
-            state.others_date = (reached_ms, Instant::now());
-            state.others_latest = (unpassed_ms, asked);
-        });
+    if let Some(date_ms) = agreed_date(dates, domains(&all)) {
+        contact.0.send_modify(|state| state.others_date = (date_ms, Instant::now()));
     }
     true
 }
 
-/// The latest date that half of the `domains` have reached, and the earliest that half have not passed.
-/// One machine's clock decides neither, unless there is no other domain.
-fn agreed_dates<'a>(
-    dates: impl Iterator<Item = (&'a str, u64)>,
-    domains: usize,
-) -> Option<(u64, u64)> {
-    let mut spans = BTreeMap::new();
+/// The latest date that half of the `domains` have reached. One machine's clock does not decide it,
+/// unless there is no other domain.
+fn agreed_date<'a>(dates: impl Iterator<Item = (&'a str, u64)>, domains: usize) -> Option<u64> {
+    let mut of_domains = BTreeMap::new();
     for (domain, date_ms) in dates {
-        let (earliest, latest) = spans.entry(domain).or_insert((date_ms, date_ms));
-        (*earliest, *latest) = (date_ms.min(*earliest), date_ms.max(*latest));
+        let earliest_ms = of_domains.entry(domain).or_insert(date_ms);
+        *earliest_ms = date_ms.min(*earliest_ms);
     }
-    let (mut earliest, mut latest): (Vec<_>, Vec<_>) = spans.into_values().unzip();
-    earliest.sort_unstable_by(|a, b| b.cmp(a));
-    latest.sort_unstable();
-    let last = domains.div_ceil(2).max(domains.min(2)).checked_sub(1)?;
-    Some((*earliest.get(last)?, latest[last]))
+    let mut reached = Vec::from_iter(of_domains.into_values());
+    reached.sort_unstable();
+    reached.into_iter().nth_back(domains.div_ceil(2).max(domains.min(2)).checked_sub(1)?)
 }
 
 /// Those that have joined the cluster, and have not left it.
@@ -398,16 +380,13 @@ mod tests {
 
     #[test]
     fn the_clock_of_one_domain_decides_no_date() {
-        let agreed = |dates: &[(&str, u64)], domains| agreed_dates(dates.iter().copied(), domains);
+        let agreed = |dates: &[(&str, u64)], domains| agreed_date(dates.iter().copied(), domains);
         assert_eq!(agreed(&[("a", 90), ("a", 90)], 3), None);
-        assert_eq!(agreed(&[("a", 90), ("a", 90), ("b", 50)], 3), Some((50, 90)));
+        assert_eq!(agreed(&[("a", 90), ("a", 90), ("b", 50)], 3), Some(50));
         for wrong in [10, 90] {
-            assert_eq!(
-                agreed(&[("a", wrong), ("a", wrong), ("b", 50), ("c", 50)], 3),
-                Some((50, 50))
-            );
+            assert_eq!(agreed(&[("a", wrong), ("a", wrong), ("b", 50), ("c", 50)], 3), Some(50));
         }
-        assert_eq!(agreed(&[("a", 50), ("a", 90)], 1), Some((50, 90)));
+        assert_eq!(agreed(&[("a", 50), ("a", 90)], 1), Some(50));
     }
 
     #[test]

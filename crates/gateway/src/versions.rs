@@ -2,7 +2,7 @@
 
 use keelhaul_catalog::SetRequest;
 use keelhaul_model::ErrorKind;
-use keelhaul_model::object::{ListVersions, RemoveVersion, Set, VersionPage};
+use keelhaul_model::object::{ListVersions, RemoveVersion, Set};
 use keelhaul_node::token::Verb;
 use prost::Message;
 
@@ -52,8 +52,7 @@ pub(crate) async fn list(
     let tenant = &call.session.pass.claims.tenant;
     names::send_page(call, list.unwrap_or_default(), |list| async move {
         let request = ListVersions { list: Some(list), exact, after_id };
-        let page = call.catalog().objects().list_versions(tenant, &request).await?;
-        Ok(VersionPage { lead_ms: call.gateway.contact.lead_ms(), ..page }.encode_to_vec())
+        Ok(call.catalog().objects().list_versions(tenant, &request).await?.encode_to_vec())
     })
     .await
 }

@@ -170,20 +170,23 @@ fn o_137_an_undo_refuses_a_time_on_which_a_gateway_and_a_shard_disagree() {
 }
 
 #[test]
-fn v_d_an_undo_through_a_gateway_whose_clock_is_ahead_spares_a_newer_write() {
+fn o_137_an_undo_through_a_gateway_whose_clock_is_wrong_does_not_spare_the_mistake() {
     Lab::run(small(1), |lab| {
         let user = User::of(lab);
         lab.run(&["bucket", "set", &format!("kh://{BUCKET}"), "--keep-old=30d"]);
         user.put("name", &"good".into(), TIMEOUT).unwrap();
-        let (name, to) = ("name".into(), UndoTo::Version(1));
-        let undo =
-            user.client.undo(BUCKET, UndoOptions { name, to, recursive: false, dry_run: false });
-        // It can date its start only to within a few round trips.
-        std::thread::sleep(Duration::from_secs(3));
-        user.put("name", &"newer".into(), TIMEOUT).unwrap();
-        skew_all(lab, &["gateway"], 600_000);
-        let steps: Vec<_> = user.runtime.block_on(undo.try_collect()).unwrap();
-        assert_eq!(steps[0].outcome, UndoOutcome::Changed);
+        for skew_ms in [3000, -3000] {
+            skew_all(lab, &["gateway"], skew_ms);
+            user.put("name", &"mistake".into(), TIMEOUT).unwrap();
+            let (name, to) = ("name".into(), UndoTo::Version(1));
+            let undo = user
+                .client
+                .undo(BUCKET, UndoOptions { name, to, recursive: false, dry_run: false });
+            // The undo lasts for longer than the clock is wrong by.
+            std::thread::sleep(Duration::from_secs(4));
+            let steps: Vec<_> = user.runtime.block_on(undo.try_collect()).unwrap();
+            assert!(matches!(steps[0].outcome, UndoOutcome::Restored(_)), "{skew_ms}: {steps:?}");
+        }
     });
 }
 

@@ -203,7 +203,7 @@ impl Objects<'_> {
             }
             (Some(from), _) => cursor(&from, 0),
         };
-        Ok(VersionPage { entries: page.entries, next, time_ms, lead_ms: 0 })
+        Ok(VersionPage { entries: page.entries, next, time_ms })
     }
 
     /// The id of the version that answers to `number`, and its `version` if it is the latest. A write's

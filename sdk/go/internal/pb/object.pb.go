@@ -3221,9 +3221,7 @@ type VersionPage struct {
 	// Where to go on. Empty on the last page.
 	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The gateway's clock, before it read the page.
-	TimeMs uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// That clock is at least so far ahead of those of half of the storage nodes (O-137).
-	LeadMs        uint64 `protobuf:"varint,4,opt,name=lead_ms,json=leadMs,proto3" json:"lead_ms,omitempty"`
+	TimeMs        uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3275,13 +3273,6 @@ func (x *VersionPage) GetNext() []byte {
 func (x *VersionPage) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
-	}
-	return 0
-}
-
-func (x *VersionPage) GetLeadMs() uint64 {
-	if x != nil {
-		return x.LeadMs
 	}
 	return 0
 }
@@ -6963,12 +6954,11 @@ const file_object_proto_rawDesc = "" +
 	"\x06marker\x18\x03 \x01(\bR\x06marker\x12$\n" +
 	"\vreplaced_ms\x18\x04 \x01(\x04H\x00R\n" +
 	"replacedMs\x88\x01\x01B\x0e\n" +
-	"\f_replaced_ms\"\x8c\x01\n" +
+	"\f_replaced_ms\"s\n" +
 	"\vVersionPage\x127\n" +
 	"\aentries\x18\x01 \x03(\v2\x1d.keelhaul.object.VersionEntryR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x17\n" +
-	"\alead_ms\x18\x04 \x01(\x04R\x06leadMs\"\xa3\x01\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\"\xa3\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1c\n" +

@@ -1,4 +1,4 @@
-"""An undo replaces a write that came between two of its pages, through a gateway whose clock is a second behind.
+"""An undo through a gateway whose clock is ahead replaces a write that came between two of its pages.
 
 Right, by docs/guide/versions.md: a name that is written while the undo runs is left alone.
 With --control the clocks agree.
@@ -24,7 +24,7 @@ def scenario(work: Path) -> tuple[bool, str]:
     before = moment()
     farm.put("kh://media/z", "bad")
     if not CONTROL:
-        farm.restart("gateway-0", wrong_clock(work, -1))
+        farm.restart("gateway-1", wrong_clock(work, 20))
     has_listed, is_written = threading.Event(), threading.Event()
     received = bytearray()
 
