@@ -645,6 +645,7 @@
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [`admin restart` could succeed with every front dead](bugs/restart-leaves-every-front-dead.md).
 - [Restarts went by another cluster's health, an old bundle, or too short a wait](bugs/restarts-go-by-the-wrong-facts.md).
+- [A resting upload ends if its gateway dies while its shard is down](bugs/resting-upload-ends-with-its-gateway.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).
 - [`admin revoke` succeeded for a word that was no token's id](bugs/revoke-succeeds-for-any-word.md).
