@@ -15,12 +15,13 @@ that wait share one save, and if the lineage has not changed there is none.
 | Put the lineage in each copy's mark | A new format, and ten bytes for each shard in every object. |
 | **Save ahead** | Chosen. |
 
-**Cost.** A change waits for one more round trip to the source and two to the destination, and on a busy source for a rest of 100 to 500 ms too. With `--part`, that rest is
-multiplied by the number of parts, up to 2 s. The rest lets an operator's change of settings through. Objects hold their turn meanwhile, so by arithmetic one mirror copies at most about 7,000 small objects
+**Cost.** A change waits for one more round trip to the source and two to the destination, and on a busy source for a rest of 600 to 1,000 ms too. With `--part`, that rest is
+longer, up to 2.5 s. The rest lets an operator's change of settings through. Objects hold their turn meanwhile, so by arithmetic one mirror copies at most about 2,600 small objects
 a second from a busy source.
 
 An independent test of this fix measured a median lag of 1.1 s at 30 puts a second on loopback, where it had been 0.01 s. The gateway answered each save only after the
 500 ms for which fronts keep settings. A place is now exempt from that, and the same test gave 0.25 s, once, on busy cores.
+That [starved an operator's changes](busy-mirrors-starve-a-revocation.md), so the mirror now rests for those 500 ms after its copies have been let go.
 
 **The same mistake.** Of two mirrors with one place, one that woke from a pause saved its old lineage over the other's. A lineage now replaces only one that was seen in the place before it was asked for.
 

@@ -24,8 +24,10 @@ use crate::start::Start;
 
 /// Each save is a commit in the destination's root shard. A kill repeats the looks since the last.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
-/// The rest after a save that writes have waited for, if the mirror is the only part. Shorter lowers the lag, but a
-/// change of the bucket's settings needs a round trip in which no place is saved.
+/// The least rest after a save that writes have waited for. Shorter lowers the lag, but a change of
+/// the bucket's settings, such as a revocation, needs a round trip in which no place is saved.
+const LEAST_REST: Duration = Duration::from_millis(500);
+/// What is added to that for each part.
 const REST_MS: Range<u64> = 100..500;
 const RESTART_AFTER: Duration = Duration::from_secs(1);
 const GAUGES_EVERY: Duration = Duration::from_millis(100);
@@ -191,7 +193,7 @@ impl Mirror {
                 clearance.give(asked);
                 if std::mem::take(&mut is_wanted) && is_new {
                     let rest = Duration::from_millis(rand::random_range(REST_MS));
-                    sleep(SAVE_EVERY.min(rest * self.route.part.count())).await;
+                    sleep(LEAST_REST + SAVE_EVERY.min(rest * self.route.part.count())).await;
                 }
             }
         }

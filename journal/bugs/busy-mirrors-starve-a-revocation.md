@@ -1,0 +1,19 @@
+# Mirrors of a busy source kept a far operator from revoking a URL
+
+**Found by** an independent test of [the fix for a killed mirror](killed-mirror-follows-a-recent-snapshot.md). No release had it.
+
+**How it showed.** Four mirrors copied 20 puts a second each into one bucket. From 200 ms away, `presign --revoke` failed after 30 s with "the settings have changed".
+
+**Cause.** Each save of a place raises the revision of the bucket's settings, on which every other change is conditional. Once the gateway answered saves at once,
+a mirror rested only 100 to 500 ms between them.
+
+**Fix.** It rests for 500 ms more.
+
+**Test.** `a_busy_mirror_leaves_time_for_a_change_of_settings`.
+
+**Cost.** A busy mirror's lag is about 0.25 s longer, by arithmetic.
+
+**What remains.** A mirror of a busy source still saves about three times as often as it did in `fff2ca70`, so fewer mirrors, or a shorter round trip, can starve an operator.
+The command then fails and says so. The cure is to keep places out of the revision, which needs a new format.
+
+**Topic:** In the clients and commands.
