@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
@@ -125,44 +126,48 @@ func TestP6cAClientThatMakesOneCallAtATimeReturnsToAGateway(t *testing.T) {
 	callUntil(true)
 }
 
+// On busy cores a real gateway is itself slow, and then rightly shares the work.
 func TestSmallOperationsPassOverAGatewayThatIsSlowToServeThem(t *testing.T) {
-	var isSlow atomic.Bool
-	var served atomic.Int64
-	s := newStore(t, func(c *keelhaul.Config) {
-		// It answers pings promptly, and is never ejected.
-		relay := cluster.Relay(t, c.Gateways[1], func(fromClient bool, f *frame.Frame) bool {
+	synctest.Test(t, func(t *testing.T) {
+		var isSlow atomic.Bool
+		var served atomic.Int64
+		s := simulated(t, 30*time.Second, func(gateway string, fromClient bool, f *frame.Frame) bool {
+			// The second answers pings promptly, and is never ejected.
 			if !fromClient && f.Type == frame.Close {
-				if served.Add(1); isSlow.Load() {
-					time.Sleep(20 * time.Millisecond)
+				took := time.Millisecond
+				if gateway == "b:1" {
+					if served.Add(1); isSlow.Load() {
+						took = 20 * time.Millisecond
+					}
 				}
+				time.Sleep(took)
 			}
 			return true
-		})
-		c.Gateways, c.NoDiscovery, c.Connections = []string{c.Gateways[0], relay}, true, 2
-	})
-	s.put("a", nil)
-	s.workUntil("both gateways are used", spread)
-	// If only their streams counted, each connection would get one of a pair.
-	statPairsUntil := func(what string, inARow int, isUsed bool) {
-		for deadline, count := time.Now().Add(30*time.Second), 0; count < inARow; {
-			if time.Now().After(deadline) {
-				t.Fatalf("gave up waiting until %s", what)
-			}
-			before := served.Load()
-			var stats sync.WaitGroup
-			for range 2 {
-				stats.Go(func() { must(s.Stat(t.Context(), s.bucket, "a", nil)) })
-			}
-			stats.Wait()
-			if count++; (served.Load() != before) != isUsed {
-				count = 0
+		}, twoGateways, func(c *keelhaul.Config) { c.Connections = 2 })
+		s.put("a", nil)
+		s.workUntil("both gateways are used", spread)
+		// If only their streams counted, each connection would get one of a pair.
+		statPairsUntil := func(what string, inARow int, isUsed bool) {
+			for deadline, count := time.Now().Add(30*time.Second), 0; count < inARow; {
+				if time.Now().After(deadline) {
+					t.Fatalf("gave up waiting until %s", what)
+				}
+				before := served.Load()
+				var stats sync.WaitGroup
+				for range 2 {
+					stats.Go(func() { must(s.Stat(t.Context(), s.bucket, "a", nil)) })
+				}
+				stats.Wait()
+				if count++; (served.Load() != before) != isUsed {
+					count = 0
+				}
 			}
 		}
-	}
-	isSlow.Store(true)
-	statPairsUntil("it is passed over", 50, false)
-	isSlow.Store(false)
-	statPairsUntil("it is used again", 5, true)
+		isSlow.Store(true)
+		statPairsUntil("it is passed over", 50, false)
+		isSlow.Store(false)
+		statPairsUntil("it is used again", 5, true)
+	})
 }
 
 func TestARetryPrefersASlowGatewayToOneThatLacksWhatItNeeds(t *testing.T) {
