@@ -779,6 +779,7 @@
 - [Two tests of tails failed by chance](bugs/tail-tests-lose-their-entries-to-map-reads.md).
 - [The test of lists that nobody reads timed out on a busy machine](bugs/test-of-unread-lists-times-out-under-load.md).
 - [The tests passed although a node panicked or aborted](bugs/tests-pass-though-a-node-panics.md).
+- [Tests on the paced clock timed out once it had lagged](bugs/timeout-mixed-two-clocks.md).
 - [Two tests of the security suite failed on a busy machine](bugs/two-tests-failed-on-a-busy-machine.md).
 
 ## Runs

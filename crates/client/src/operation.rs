@@ -153,7 +153,8 @@ impl Operation {
         mut opening: Opening,
     ) -> Result<Exchange> {
         opening.is_small &= self.retry.waits_until.is_none();
-        let started = Instant::now();
+        // Keys and observers go by real time, and limits by the runtime's, which can be paused.
+        let (started, since) = (Instant::now(), tokio::time::Instant::now());
         let frame = self.first_frame(request, &opening, started).map_err(|it| self.give_up(it))?;
         let route = Route {
             subchannel: self.client.subchannel,
@@ -168,7 +169,7 @@ impl Operation {
                     let pool = self.client.pool().clone();
                     // A transfer only waits its turn while those that have the slots are moving.
                     let (pulse, is_small) = (pool.pulse.clone(), opening.is_small);
-                    let queued = move || pulse.moved_after(started.into()) * u32::from(!is_small);
+                    let queued = move || pulse.moved_after(since) * u32::from(!is_small);
                     let (before, so_far) = (self.retry.clone(), queued.clone());
                     let limit = move || {
                         let mut retry = before.clone();
@@ -190,7 +191,7 @@ impl Operation {
 
         // The request was made before the wait for a slot, with all the time that was left then.
         if let Some(until) = &mut self.retry.waits_until {
-            *until += started.elapsed();
+            *until += since.elapsed();
         }
 
         tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %link.gateway, "an attempt began");
@@ -229,7 +230,7 @@ impl Operation {
         opening: &Opening,
         started: Instant,
     ) -> Result<Box<FirstFrame>, Fault> {
-        if self.retry.limit() <= started.into() {
+        if self.retry.limit() <= tokio::time::Instant::now() {
             return Err(Error::new(ErrorKind::TimedOut, "before the request was sent").into());
         }
         // What is not known yet is as long as it can be.
@@ -428,7 +429,7 @@ impl FirstFrame {
             *key = link.make_key(id, at).to_wire();
         }
         // While a body is still to be sent, its progress restarts the clock (O-75).
-        let time_left = limit.saturating_duration_since(Instant::now().into());
+        let time_left = limit.saturating_duration_since(tokio::time::Instant::now());
         request.time_left_ms =
             time_left::encode(if self.is_whole { time_left } else { self.timeout });
         Open {

@@ -56,6 +56,19 @@ async fn p5_j_uploads_that_share_a_slow_link_do_not_time_out_while_they_move() {
     .await;
 }
 
+/// The other tests on this clock rely on it.
+#[tokio::test]
+async fn a_timeout_goes_by_the_runtimes_clock_however_far_that_lags() {
+    let farm = Farm::single().await;
+    let (client, body) = (farm.client.with_timeout(6 * SECOND), random_bytes(1, KIB));
+    at_the_pace_of(&farm, async {
+        std::thread::sleep(7 * SECOND);
+        client.put(BUCKET, "a", body.clone(), PutOptions::default()).await.unwrap();
+    })
+    .await;
+    farm.assert_holds("a", &body).await;
+}
+
 /// A file on a disk that pauses.
 struct SlowToRead(Bytes, Option<BoxFuture<'static, ()>>);
 
