@@ -587,6 +587,7 @@
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
 - [A mirror could not copy from a source that could confirm no write](bugs/mirror-cannot-start-from-last-copies.md).
+- [A mirror copies no name while one shard of its source is down](bugs/mirror-copies-nothing-while-a-shard-is-down.md).
 - [A mirror followed a source that had gone back, and overwrote what others had written](bugs/mirror-destroys-the-only-copies.md).
 - [A mirror disowned its copies after two recoveries of its destination](bugs/mirror-disowns-copies-after-two-recoveries.md).
 - [A mirror let a rewritten object expire, and a trial run lifted its guard](bugs/mirror-misses-a-rewrite.md).

@@ -7,7 +7,7 @@
 **Fix.** One key asks for all that share its token. Sixteen tokens are checked at a time, in turn, and the other keys lose their
 connections once no request has begun for 5 s. Sharing alone passed the script, but did nothing for keys with tokens of their own.
 
-**What failed.** A tester then found that a key forgot the discovered gateways with its connections, and got 503 once the configured
+**What failed.** An independent test then found that a key forgot the discovered gateways with its connections, and got 503 once the configured
 one was down. A new client now starts with those that the last check knew.
 
 **Cost.** An idle key's next request waits for a handshake. With 500 tokens, `keelhaul_s3_failing_keys` lags by a minute.
