@@ -261,11 +261,13 @@ async fn commit(
     // Or those who are far away, and each keep a document up to date, would starve one another.
     let is_unchanged = matches!(&changes[..], [Change::Document(Document { name, replaces: Some(old), .. })]
         if before.documents.get(name).map_or(old.is_empty(), |it| it == old));
+    // Nothing undoes one, so it cannot override a later change. Nor may a mirror's saves hold it up.
+    let is_revocation = matches!(&changes[..], [Change::RevokeUrl(_)]);
     let mut settings = before.clone();
     settings.calls.extend(call);
     settings.calls.drain(..settings.calls.len().saturating_sub(REMEMBERED_CALLS));
     let applied = changes.into_iter().try_for_each(|change| apply(change, &mut settings));
-    if before.revision != revision && !is_unchanged {
+    if before.revision != revision && !is_unchanged && !is_revocation {
         if applied.is_err() || settings != before {
             return Err(Error::new(ErrorKind::ConditionFailed, "the settings have changed"));
         }

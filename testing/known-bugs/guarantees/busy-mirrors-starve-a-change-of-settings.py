@@ -1,6 +1,6 @@
 """A far operator cannot change a bucket's settings while mirrors of a busy source copy into it.
 
-Promises 63 and 113, since a URL is revoked in the same way. Right: the change succeeds.
+Promise 63. Right: the change succeeds.
 In the control the operator is near.
 """
 

@@ -12,4 +12,5 @@ mod peer;
 mod relay;
 mod replica_faults;
 mod resuming;
+mod settings;
 mod stalls;
