@@ -503,6 +503,7 @@
 - [Bundles left out nodes that were removed and still drained](bugs/bundles-leave-out-nodes-that-drain.md).
 - [Mirrors of a busy source kept a far operator from revoking a URL](bugs/busy-mirrors-starve-a-revocation.md).
 - [Copies, large uploads and Go calls did not keep to their timeouts](bugs/calls-outlast-or-waste-their-timeouts.md).
+- [An upload that caught up on a slow link could time out while it moved](bugs/catching-up-is-partly-charged.md).
 - [A change gave up waiting when one request for the status timed out](bugs/change-gives-up-on-one-late-status.md).
 - [A client read its token from another folder, and Go never read a new authority](bugs/client-reads-its-files-from-another-folder.md).
 - [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).

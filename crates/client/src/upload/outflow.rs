@@ -39,7 +39,13 @@ impl Outflow<'_> {
                 queued = self.look(queued, &mut since);
             }
             match result {
-                Some(value) => return Ok(value),
+                Some(value) => {
+                    // Credit may come before the next block leaves, and shows as well that they move.
+                    if queued > 0 {
+                        self.retry.catch_up(since);
+                    }
+                    return Ok(value);
+                }
                 None if Instant::now() >= self.retry.limit() => return Err(timed_out(what).into()),
                 None => {}
             }
