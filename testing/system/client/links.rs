@@ -51,23 +51,6 @@ async fn p5_j_an_upload_that_is_interrupted_while_it_catches_up_goes_on() {
     farm.assert_holds("film", &body).await;
 }
 
-#[tokio::test]
-async fn p5_j_an_upload_may_catch_up_for_many_times_its_timeout() {
-    let farm = Farm::single().await;
-    let (client, body) = (far_client(&farm, 500 * KIB, 1).await.0, random_bytes(1, 12 * MIB));
-    let hasty = client.with_timeout(3 * SECOND);
-    let loss = async {
-        sleep(20 * SECOND).await;
-        client.drop_connections();
-    };
-    at_the_pace_of(&farm, async {
-        let put = hasty.put(BUCKET, "film", body.clone(), PutOptions::default());
-        tokio::join!(put, loss).0.unwrap();
-    })
-    .await;
-    farm.assert_holds("film", &body).await;
-}
-
 #[tokio::test(flavor = "multi_thread")]
 async fn o_26_a_draining_gateway_makes_a_checkpoint_of_an_upload_that_is_moving() {
     let builder = Cluster::builder().gateways(2).storage(3).catalog_shards(1);

@@ -69,3 +69,80 @@ impl Outflow<'_> {
         now_queued
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::future::pending;
+    use std::sync::Arc;
+    use std::time::Duration;
+
+    use bytes::Bytes;
+    use keelhaul_mux::{
+        Admitted, Budget, Code, Config, Dialer, Hello, LocalListener, Open, Server, ServerStream,
+        Service,
+    };
+    use rustls::server::ResolvesServerCertUsingSni;
+    use rustls::{ClientConfig, RootCertStore, ServerConfig};
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::retry::Limits;
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    struct Deaf;
+
+    impl Service for Deaf {
+        type Session = ();
+
+        fn admit(&self, _: &Hello) -> Result<Admitted<()>, (Code, Bytes)> {
+            Ok(Admitted { tenant: String::new(), session: (), welcome: Bytes::new() })
+        }
+
+        async fn serve(self: Arc<Self>, _: Arc<()>, _: Bytes, stream: ServerStream) {
+            stream.closed().await;
+        }
+    }
+
+    async fn connect() -> (keelhaul_mux::Connection, Budget) {
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls = ServerConfig::builder_with_provider(provider.clone());
+        let tls = tls.with_safe_default_protocol_versions().unwrap().with_no_client_auth();
+        let tls = tls.with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new())).into();
+        let server = Server { tls, budget: Budget::new(64 << 20), config: Config::default() };
+        let (local, address) = LocalListener::bind();
+        let listeners = (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), local);
+        tokio::spawn(
+            async move { server.serve_with(listeners, Deaf.into(), pending::<()>()).await },
+        );
+        let tls =
+            ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let tls = tls.unwrap().with_root_certificates(RootCertStore::empty());
+        let (tls, budget) = (tls.with_no_client_auth().into(), Budget::new(64 << 20));
+        let dialer = Dialer { tls, budget, config: Config::default() };
+        (dialer.dial_local(&address, Bytes::new()).await.unwrap().0, dialer.budget)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn p5_j_waits_that_are_answered_before_a_block_leaves_do_not_add_up() {
+        let (connection, budget) = connect().await;
+        let stream = connection.open(Open::new("put")).await.unwrap();
+        let account = budget.account("").child();
+        while stream.queued() == 0 {
+            let mut page = account.lease(1).await.page().unwrap();
+            page.extend(&[0; BLOCK_SIZE]);
+            stream.send(page.into_block(0)).unwrap();
+            sleep(SECOND).await;
+        }
+        let retry = &mut Retry::new(Limits { timeout: 3 * SECOND, deadline: None });
+        let mut outflow = Outflow { retry, stream: &stream, queued_to: 0, gone: &mut 0 };
+        let answer_after = async |time| {
+            sleep(time).await;
+            Ok::<_, Fault>(())
+        };
+        for _ in 0..5 {
+            assert!(outflow.wait("credit", answer_after(2 * SECOND)).await.is_ok());
+        }
+        assert!(outflow.wait("credit", answer_after(4 * SECOND)).await.is_err());
+    }
+}
