@@ -1,5 +1,7 @@
 //! A popular chunk is read from storage once, and that changes no answer.
 
+use std::time::{Duration, Instant};
+
 use futures::future::join_all;
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::ErrorKind;
@@ -23,7 +25,7 @@ async fn p4_h_a_popular_object_is_served_from_memory_until_it_is_replaced() {
         // A read that a hedge has overtaken may be answered after its get has ended.
         eventually("the earlier reads have ended", async || {
             let before = cluster.storage_metric("sent_bytes_total").await;
-            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            tokio::time::sleep(Duration::from_millis(500)).await;
             cluster.storage_metric("sent_bytes_total").await == before
         })
         .await;
@@ -35,19 +37,34 @@ async fn p4_h_a_popular_object_is_served_from_memory_until_it_is_replaced() {
     }
 }
 
+/// A crowd waits half a second for a shared read, and then rightly reads again. So one that has read too
+/// much, and has lasted that long, shows nothing either way, and another comes for another object.
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_e_a_crowd_shares_its_reads_and_those_who_stall_hold_nothing() {
     let (cluster, peer) = Cluster::start(Plan { cache: None, ..Plan::default() }).await;
-    let body = random_bytes(8 * MIB);
-    peer.put("a", &body).await.unwrap();
     cluster.relays.iter().for_each(|relay| relay.set(State::Slow(50)));
-    let downloads = join_all((0..64).map(async |_| peer.start(get("a")).await.unwrap())).await;
-    for got in join_all(downloads[32..].iter().map(|download| download.read())).await {
-        assert_eq!(sum(&got.unwrap()), sum(&body));
+    for name in (0..8).map(|number| number.to_string()) {
+        let body = random_bytes(8 * MIB);
+        peer.put(&name, &body).await.unwrap();
+        let shared = cluster.metric("cache_shared_bytes_total").await;
+        let missed = cluster.metric("cache_missed_bytes_total").await;
+        let began = Instant::now();
+        let downloads =
+            join_all((0..64).map(async |_| peer.start(get(&name)).await.unwrap())).await;
+        for got in join_all(downloads[32..].iter().map(|download| download.read())).await {
+            assert_eq!(sum(&got.unwrap()), sum(&body));
+        }
+        let has_shared = cluster.metric("cache_shared_bytes_total").await > shared;
+        let missed = cluster.metric("cache_missed_bytes_total").await - missed;
+        let took = began.elapsed();
+        let is_free = async || cluster.metric("memory_held_bytes").await == 0.0;
+        eventually("no page is held", is_free).await;
+        if has_shared && missed < 4.0 * body.len() as f64 {
+            return;
+        }
+        assert!(took >= Duration::from_millis(500), "{missed} bytes were read in {took:?}");
     }
-    assert!(cluster.metric("cache_shared_bytes_total").await > 0.0);
-    assert!(cluster.metric("cache_missed_bytes_total").await < 4.0 * body.len() as f64);
-    eventually("no page is held", async || cluster.metric("memory_held_bytes").await == 0.0).await;
+    panic!("no crowd has shared its reads");
 }
 
 #[tokio::test(flavor = "multi_thread")]
