@@ -770,6 +770,7 @@
 - [The test of a full access log did not add up on overloaded cores](bugs/access-log-test-does-not-add-up.md).
 - [The checker forbade a new key after one that had expired unused](bugs/checker-forbids-a-new-key-after-an-expired-one.md).
 - [The checker passed a put that was wrongly told that its condition failed](bugs/checker-passes-wrong-conditions.md).
+- [The test of a crowd failed when reads were slow](bugs/crowd-test-fails-on-slow-reads.md).
 - [`make test` can fail in a fresh clone](bugs/make-test-fails-in-a-fresh-clone.md).
 - [The test of a parked upload's memory failed in one run of six](bugs/parked-upload-test-fails-now-and-then.md).
 - [The simulated operator left a new shard waiting for notes that were gone](bugs/simulated-operator-leaves-a-new-shard-waiting.md).

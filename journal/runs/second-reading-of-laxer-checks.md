@@ -83,6 +83,31 @@ Another model, which wrote neither side, read these. It ran only what it says.
 `write_until_followed` is restored: a follow with no wait must find the upload as soon as one with a wait has, and `o_163_a_writer_that_rests...` also brings it back
 with no follower that waits. That second part counts no tries, since those would race with the gateway's checkpoint.
 
+## Tests that changed after `fff2ca70`
+
+A model that wrote neither side read these, and ran none of them for that.
+
+| Commit | What changed | Verdict | Why |
+|---|---|---|---|
+| `453ec6ac` | Go's test of a slow gateway has a simulated clock and stand-ins. | As strict on the client | The 20 ms, the 50 and 5 pairs in a row and the 30 s stay. The prompt gateway now takes exactly 1 ms, so the test no longer has a real one's jitter. |
+| `858fd5e8` | A gateway's whole process stays within 112 MiB, and not 80. | Laxer, as is the promise | Its peak was reported as 79 MiB, so the test would miss 30 more. Between 64 and 112 MiB a gateway may now exceed its memory, as [the price of a fix](../bugs/more-memory-carries-less.md). A new test has the budgets exactly. |
+| `858fd5e8` | The lab gives a budget under 64 MiB as it is. | As strict | Each test gets the budget that it names, as before. |
+| `400b52da` | The mutant `requests-uncharged` left the simulator's list. | Covered, by its author's word | A system test of a parked upload's metadata is said to notice it. No run of the mutants checks that. |
+| `e0c6f450` | The test of successors has `dead_after` of an hour, and not 4 s. | Stricter | Health must come with no wait for the removed nodes. |
+| `c49b1601`, `0fbc981d` | Two pipes that were saved must now not be. | Another answer, as exactly | The fix changed it, and each has a sound twin that must be saved. A script that exits with 0 is saved though a step inside it exited with 1, as the guide says. |
+| `c49b1601` | SIGINT is reset before it is sent. | As strict | An ignored one has its own test. |
+| `80e98025` | A retried `DELETE ?cors` of a missing bucket gets 404, and not 500. | Stricter, but for one line | Eight kinds of request are refused, and their late first attempts must change nothing that is read back. That a lone first attempt gets exactly 404 is no longer checked there. |
+| `c2ff0392` | HAProxy's set-up moved to a helper. | As strict | |
+| `bc1bc437` | Go's plan of an undo is given its start. | As strict | It is the page's time, which the plan used to take by itself. |
+| `8fee9b9e` | An admitted roster has 500 KiB. | Stricter | |
+| `58c8bc60` | A member on an old disk must stay silent twice as long. | Stricter | |
+| `4c18f4e8` | The test of an undo through a fast clock went with its fix. | Laxer than its first form | It was new since `fff2ca70`. The bug is open again, with an expected failure, and a new test has the regression that the fix had caused. |
+
+The same model [made the test of a crowd laxer](../bugs/crowd-test-fails-on-slow-reads.md), so that is not among these.
+
+Of the two tests that `1970d3d4` left laxer, `late_repeats_of_a_restores...` now asserts that some command was taken for a batch. Its old scene is not restored,
+since that did not end on starved cores. The test of successors still waits for health: by its earlier comment the groups must move first, so a read before that would be a race.
+
 ## The rig's excuses
 
 Its judge had passed six follows that were told of an abort, though their uploads were saved. These excuses have gone:

@@ -373,12 +373,14 @@ async fn late_repeats_of_a_restores_commands_cut_no_feed_short() {
 
     let (restorer, progress) = (world.gateway_with_timeout(10 * TIMEOUT), Progress::default());
     let (shard, mut pause) = (world.shards.connect().root(), restorer.tap.pause_after(0));
+    let mut has_met_itself = false;
     let repeats = async {
         let mut sent = Vec::new();
         loop {
             pause.reached().await;
             // A batch of objects also meets itself, as if its first answer had been lost.
             let is_batch = restorer.tap.last_command().len() > 4096;
+            has_met_itself |= is_batch;
             sent.push(restorer.tap.last_command());
             for command in sent.iter().rev().skip(usize::from(!is_batch)) {
                 let arrive = async || shard.execute(command.clone(), attempt()).await.ok();
@@ -391,6 +393,7 @@ async fn late_repeats_of_a_restores_commands_cut_no_feed_short() {
         restored = restorer.restore(backup, generation, &progress) => restored.unwrap(),
         () = repeats => {}
     }
+    assert!(has_met_itself);
     let fresh = world.gateway();
     fresh.put("later", new_key(), "bytes").await.unwrap();
     assert_eq!(drain(&fresh, &mut START.clone()).await.unwrap().len(), 401);
