@@ -258,8 +258,10 @@ fn p1_c_success_with_no_piece_to_spare_is_caught() {
         absent.iter().for_each(|node| cluster.pause(node));
         let mut bench = trial.start(WRITE_STRIPES);
         wait_until("stripes are on their way", || commits() > before);
+        // A node that has been slow may get none, so the end of the writes will do too.
         wait_until("the other nodes have sealed pieces", || {
             present.iter().zip(&sealed_before).all(|(node, before)| sealed(node) > *before)
+                || bench.try_wait().unwrap().is_some()
         });
         absent.iter().for_each(|node| cluster.kill(node));
         bench.wait().unwrap();
