@@ -149,14 +149,14 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Mended chunks may keep landing on bad sectors. Such disks are replaced once nothing else is wrong.
+    /// Mended chunks may land on bad sectors, or be damaged again. Such disks are replaced once nothing else is wrong.
     fn replace_lossy_disks(&self, status: &Report) {
         let lossy = |problem: &String| {
             let (name, _) = problem.split_once(": its disk is failing, and keeps losing chunks")?;
             let machine = self.world.machines().into_iter().find(|it| it.name == name)?;
             // The first loss cannot have been of anything that was mended.
             let has_relapsed = machine.device().condition().losses > 1;
-            (has_relapsed && machine.has_bad_sectors.get()).then_some(machine)
+            has_relapsed.then_some(machine)
         };
         let all: Option<Vec<_>> = status.problems.iter().map(lossy).collect();
         all.iter().flatten().for_each(|machine| super::faults::replace_disk(machine));
