@@ -773,6 +773,7 @@
 - [The test of a crowd failed when reads were slow](bugs/crowd-test-fails-on-slow-reads.md).
 - [`make test` can fail in a fresh clone](bugs/make-test-fails-in-a-fresh-clone.md).
 - [The test of a parked upload's memory failed in one run of six](bugs/parked-upload-test-fails-now-and-then.md).
+- [The simulator waited for health beside a disk that it had damaged twice](bugs/simulated-operator-keeps-a-disk-that-was-damaged-twice.md).
 - [The simulated operator left a new shard waiting for notes that were gone](bugs/simulated-operator-leaves-a-new-shard-waiting.md).
 - [The simulator took a shard that was added again for the one that had been removed](bugs/simulator-confuses-two-creations-of-a-shard.md).
 - [The simulator's recovery did not wait out an island's leases](bugs/simulator-does-not-wait-for-an-island.md).
@@ -803,6 +804,7 @@
 ### Testing and measuring
 
 - [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
+- [The fourth fixes of 195dfb0a: what they cost, and what is not yet shown](runs/fourth-fixes-of-195dfb0a.md).
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).

@@ -19,4 +19,11 @@ neither has read beside the script. Three of those tests were laxer or missing, 
 Of the other 131, 130 passed unchanged at the first try. The last, in which a member has no room for two stores,
 ran out of its 170 s while it shared six cores with five others, and passed alone.
 
+Two more have lost their scenes since. Nobody has read these tests beside them.
+
+| Script | Why it cannot run | Test |
+|---|---|---|
+| A gateway that missed a restore loses writes | The restore withdraws its token. | `p4_h_a_gateway_that_missed_a_restore_uses_no_bucket_id_from_before_it` |
+| Six months are six minutes | Its control types `6m`, which `admin expire` now refuses too. | The tests of `docs/spec/vectors/values.json`, in which `6M` is refused |
+
 **Topic:** Testing and measuring. Three of six replacements had lost a part of their scene.

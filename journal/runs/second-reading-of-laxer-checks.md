@@ -108,6 +108,10 @@ The same model [made the test of a crowd laxer](../bugs/crowd-test-fails-on-slow
 Of the two tests that `1970d3d4` left laxer, `late_repeats_of_a_restores...` now asserts that some command was taken for a batch. Its old scene is not restored,
 since that did not end on starved cores. The test of successors still waits for health: by its earlier comment the groups must move first, so a read before that would be a race.
 
+`p1_c_success_with_no_piece_to_spare_is_caught` once waited in vain, on overloaded cores, for every running node to seal a piece. The end of the writes now ends that wait too.
+A second reader found both of its verdicts as strict, but that it no longer shows in passing that every node gets a piece. That a slow node was the cause is a guess.
+The simulated operator now also [replaces a disk that was damaged twice](../bugs/simulated-operator-keeps-a-disk-that-was-damaged-twice.md), which has had no second reader.
+
 ## The rig's excuses
 
 Its judge had passed six follows that were told of an abort, though their uploads were saved. These excuses have gone:

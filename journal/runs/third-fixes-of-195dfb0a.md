@@ -32,6 +32,31 @@ gateway's memory. Each has had a fix since.
 Of the 137 older ones, none showed its bug, and 126 were right. Six [have been replaced](../replaced-reproductions.md). One types `6m`, which
 is now refused, and one uses a token that a restore has withdrawn. Two lacked a program, and one ran out of time.
 
+## The record of promises
+
+In a release build of `3cb3b402`, on busy cores, 238 faults and scenes met 1,249,779 attempts. Every layout had
+several minutes of faults, the stories, and a share of the recoveries. `three` and `wide` had a restore. In those
+records no read was stale or corrupt, and no saved object or kept version was lost.
+
+| Layout | Seeds | Faults | Attempts | Held | Broken | Not checked |
+|---|---|---|---|---|---|---|
+| `three` | 509499, 510663 | 46 | 276,976 | 339 | 173, 445 | 116 |
+| `copies` | 509500, 510664 | 67 | 313,276 | 340 | 87, 158, 225 | 114 |
+| `coded` | 509501, 510665 | 51 | 260,210 | 330 | | 127 |
+| `wide` | 508900, 509502, 510666 | 74 | 399,317 | 345 | 445 | 111 |
+| All | | 238 | 1,249,779 | 387 | 5 | 65 |
+
+*Held* means as far as it was checked, and clears no [known issue](../../README.md#known-issues) or
+[stated limit](../../docs/guide/limits.md). Seed 509501 also reported two refusals by a full shard, which were right. The rig now allows them.
+
+| Broken | How |
+|---|---|
+| 445 | A root that was created twice denied its buckets. Outside the rig it also confirmed puts that were then lost, against 1, 51, 56 and 94. |
+| 87 | After 90 s without the root, other shards' names failed too. |
+| 225 | Beside a gateway whose clock was ahead, `undo` said that a name at rest had changed, against 48 and 116 too. |
+| 158 | Beside a wrong clock, `undo --since` was refused (X33). |
+| 173 | A live upload was cancelled, and was resumed and saved after its followers had been told otherwise (X35). |
+
 ## Mutants, on `3cb3b402`
 
 The first 67 of 127 ran, and 66 were noticed. `best-asks-once` passed 1,000 seeds. The next, `requests-uncharged`, was stopped
