@@ -89,6 +89,7 @@
 - [A bucket's feed is one log in each range of the catalog](feed.md). A write commits its entry on its own shard, and a split copies the log whole.
 - [Versions of one name share a layout, which one record counts](kept-versions.md). A delete or an overwrite can be undone, and no bytes move.
 - [Followers meet their writer in the storage nodes](live-uploads.md). Gateways then need no links to one another, and a flush costs no commit.
+- [A mirror's place is a row of its own, and its lineage is saved beside the looks](mirror-places.md). Saves that touch no settings need no rests.
 - [A mirror writes on condition, and an absent name has a number](mirror.md). A conditional write orders any number of mirrors, and a fence stops a write that is still on its way.
 - [A part is an ordinary write, and completing an upload moves no bytes](multipart.md). A transaction cannot check 10,000 parts.
 - [A copy of an object onto itself commits only over the version that it read](self-copies.md). It could undo a write that came in between.

@@ -4,7 +4,7 @@ A mirror is only a client. For each name it probes the destination, reads the so
 destination is unchanged. That needed one addition to the protocol: a condition on an absent name that a put and a
 delete make false. Its place is a document of the destination's bucket.
 
-**Status:** in force. [The design](../docs/design/mirror.md) describes the result.
+**Status:** in force, but [the place is now a row](mirror-places.md). [The design](../docs/design/mirror.md) describes the result.
 
 ## The problem
 

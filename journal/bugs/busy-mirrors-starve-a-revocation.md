@@ -1,6 +1,6 @@
 # Mirrors of a busy source kept a far operator from revoking a URL
 
-**Status:** narrowed. A case is open.
+**Status:** mended, since [places have rows of their own](../mirror-places.md).
 
 **Found by** an independent test of [the fix for a killed mirror](killed-mirror-follows-a-recent-snapshot.md). `fff2ca70` passed that test.
 
@@ -17,7 +17,7 @@ a mirror rested only 100 to 500 ms between them.
 
 **What remains.** A mirror of a busy source still saves about three times as often as it did in `fff2ca70`, so fewer mirrors, or a shorter round trip, can starve an operator's other changes.
 The command then fails and says so. The cure is to keep places out of the revision, which needs a new format, and has not been tried.
-[A script](../../testing/known-bugs/guarantees/busy-mirrors-starve-a-change-of-settings.py) with three mirrors and a round trip of 600 ms is expected to fail. `fff2ca70` passed it three times of three.
+A script with three mirrors and a round trip of 600 ms failed. `fff2ca70` passed it three times of three.
 An idle source is no cure: its mirror was seen to save once a second, where `fff2ca70` took 2.5 s, and two such mirrors starved an operator 800 ms away.
 Six mirrors at 600 ms starve one in `fff2ca70` too.
 

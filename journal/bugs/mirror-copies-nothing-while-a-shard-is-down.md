@@ -1,6 +1,6 @@
 # A mirror copies no name while one shard of its source is down
 
-**Status:** open. No fix has been tried.
+**Status:** [mended](../mirror-places.md).
 
 **Found by** an independent test of the mirror. `3cb3b402` and `fff2ca70` have it too.
 
@@ -12,6 +12,6 @@ So does the lineage that it [saves ahead of each copy](killed-mirror-follows-a-r
 
 **What could mend it.** A feed that goes on without a shard, and says so, and a lineage that is renewed shard by shard. Both change the clients' protocol.
 
-**Test.** [Its script](../../testing/known-bugs/guarantees/mirror-copies-nothing-while-a-shard-is-down.py) is expected to fail.
+**Test.** `o_104_a_mirror_copies_the_other_names_while_a_shard_of_its_source_is_down`.
 
 **Topic:** In the clients and commands.

@@ -14,6 +14,6 @@ a key that never has a value, which every other change deletes in its commit. So
 **Cost.** A request has a new field, which an older gateway ignores. A read of all the settings, as by `bucket show`, still waits. While gateways of the build before still run,
 a front can see their changes before those are confirmed. With over half of the storage nodes silent, [all reads stop after 90 s](island-with-the-root-serves-reads.md) as before.
 
-**Tests.** `p4_b_a_mirrors_unconfirmed_place_hides_no_other_setting`, `p4_b_a_read_without_places_shows_no_unconfirmed_setting` and `test_a_mirror_that_cannot_save_its_place_holds_up_no_public_read`.
+**Tests.** `p4_b_a_mirrors_unconfirmed_place_hides_no_other_setting`, `p4_b_a_read_shows_no_unconfirmed_setting` and `test_a_mirror_that_cannot_save_its_place_holds_up_no_public_read`.
 
 **Topic:** In the catalog.

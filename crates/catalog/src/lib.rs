@@ -31,6 +31,7 @@ pub use client::feed::{FeedReader, Feeds};
 pub use client::handle::Catalog;
 pub use client::indexes::{Aged, Due, Expired, Indexes};
 pub use client::leadership::Leadership;
+pub use client::lineage::Shards;
 pub use client::list::AgedPage;
 pub use client::live::{Answers, Challenge, Followable, LiveState, LiveUpload, NotFollowable};
 pub use client::multipart::{Assembly, MultipartName, Multiparts, Part};

@@ -49,6 +49,7 @@ mod exchange;
 mod keep_old;
 mod key;
 mod memory;
+mod mirroring;
 mod multipart;
 mod object_source;
 mod observer;

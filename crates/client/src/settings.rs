@@ -1,9 +1,9 @@
 //! A bucket's settings. When a change returns, every S3 front acts on it.
 
+use keelhaul_model::object::ConfigureBucket;
 use keelhaul_model::object::configure_bucket::{Change, Document, Lifecycle};
 use keelhaul_model::object::request::Operation as Request;
 pub use keelhaul_model::object::{BucketSettings, LifecycleRule, RevokedUrl, Versioning};
-use keelhaul_model::object::{BucketStanding, ConfigureBucket};
 
 use crate::operation::Operation;
 use crate::requests::Reply;
@@ -13,12 +13,6 @@ impl Client {
     /// Reads a bucket's settings. It takes any grant on the bucket.
     pub async fn bucket_settings(&self, bucket: &str) -> Result<BucketSettings> {
         self.configure(ConfigureBucket { bucket: bucket.to_owned(), ..Default::default() }).await
-    }
-
-    /// The same, without mirrors' places or a revision. It does not wait for a mirror that cannot save its place.
-    pub async fn bucket_settings_without_places(&self, bucket: &str) -> Result<BucketSettings> {
-        let (bucket, without_places) = (bucket.to_owned(), true);
-        self.configure(ConfigureBucket { bucket, without_places, ..Default::default() }).await
     }
 
     /// Stores a document of up to 7 KiB with a bucket, or with no content, removes it.
@@ -60,30 +54,6 @@ impl Client {
     /// begins after this returns, and lasts as long as the bucket.
     pub async fn add_feed(&self, bucket: &str) -> Result<()> {
         self.change(bucket, Change::Feed(true)).await
-    }
-
-    /// Whether the bucket has lost objects, and whether its cluster has been put back to before an earlier
-    /// answer's lineage, unless `since` is empty (O-110). An older cluster knows of neither.
-    pub async fn bucket_standing(&self, bucket: &str, since: &[u8]) -> Result<BucketStanding> {
-        self.standing(bucket, since, true).await
-    }
-
-    /// Only its losses, which need no shard but the root.
-    pub async fn bucket_losses(&self, bucket: &str) -> Result<BucketStanding> {
-        self.standing(bucket, &[], false).await
-    }
-
-    async fn standing(
-        &self,
-        bucket: &str,
-        since: &[u8],
-        of_every_shard: bool,
-    ) -> Result<BucketStanding> {
-        let (bucket, standing_since) = (bucket.to_owned(), Some(since.to_vec()));
-        let asked =
-            ConfigureBucket { bucket, standing_since, of_every_shard, ..Default::default() };
-        let request = |_| Request::ConfigureBucket(asked.clone());
-        Operation::read(self).call(request, Reply::Body, |_| None).await
     }
 
     /// Stops every write to the bucket that counts on an earlier [probe](Self::probe) of an absent name.

@@ -62,6 +62,29 @@ impl Client {
         } else {
             from
         };
+        self.page_of_changes(bucket, prefix, from, wait, false).await
+    }
+
+    /// The same from a cursor, but it goes on while a catalog shard is down. Its page then says that it is
+    /// [`partial`](ChangePage::partial), and that shard's changes come in later ones.
+    pub async fn reachable_changes(
+        &self,
+        bucket: &str,
+        prefix: &str,
+        cursor: &str,
+        wait: Duration,
+    ) -> Result<ChangePage> {
+        self.page_of_changes(bucket, prefix, &WatchFrom::Cursor(cursor.into()), wait, true).await
+    }
+
+    async fn page_of_changes(
+        &self,
+        bucket: &str,
+        prefix: &str,
+        from: &WatchFrom,
+        wait: Duration,
+        allow_partial: bool,
+    ) -> Result<ChangePage> {
         let wait = Wait::new(wait);
         let request = |_| {
             request::Operation::Watch(object::Watch {
@@ -73,6 +96,7 @@ impl Client {
                     WatchFrom::Cursor(cursor) => Some(watch::From::Cursor(cursor.clone())),
                 },
                 wait_ms: wait.left_ms(),
+                allow_partial,
             })
         };
         Operation::waiting(self, wait).call(request, Reply::Body, |_| None).await

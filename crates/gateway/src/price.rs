@@ -20,7 +20,7 @@ pub(crate) fn of(operation: &Operation) -> u64 {
         ConfigureBucket(it) if it.revision.is_some() => WORK_BYTES + settings::WORKING_BYTES,
         Set(_) | RemoveVersion(_) | ReportRefusal(_) => WORK_BYTES,
         List(_) | ListVersions(_) | ListMultiparts(_) | ListBuckets(_) | ListUsage(_) => WORK_BYTES,
-        CreateBucket(_) | DeleteBucket(_) | ConfigureBucket(_) => WORK_BYTES,
+        CreateBucket(_) | DeleteBucket(_) | ConfigureBucket(_) | MirrorPlaces(_) => WORK_BYTES,
         AdminStatus(_) | AdminView(_) | AdminPolicy(_) => WORK_BYTES,
         AdminApply(it) => WORK_BYTES + admin::roster_price(it),
     }

@@ -256,6 +256,7 @@ fn dispatch(
         Operation::CreateBucket(create) => names::create_bucket(call, create).boxed(),
         Operation::DeleteBucket(delete) => names::delete_bucket(call, delete).boxed(),
         Operation::ConfigureBucket(it) => settings::configure(call, it).boxed(),
+        Operation::MirrorPlaces(it) => crate::mirrors::places(call, it).boxed(),
         Operation::ReportRefusal(it) => {
             ready(access_log::setting::report_refusal(call, &it)).boxed()
         }

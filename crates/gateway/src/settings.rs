@@ -7,10 +7,10 @@
 
 use std::time::Duration;
 
-use keelhaul_catalog::{BucketName, Catalog};
+use keelhaul_catalog::{BucketName, Catalog, Shards};
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
-use keelhaul_model::mirror::Place;
+use keelhaul_model::mirror::DOCUMENT_PREFIX;
 use keelhaul_model::object::configure_bucket::{Change, Document};
 use keelhaul_model::object::{
     BucketSettings, ConfigureBucket, CreateBucket, IdempotencyKey, LifecycleRule, Versioning,
@@ -24,7 +24,7 @@ use tokio::time::sleep;
 use crate::access_log::setting as log;
 use crate::call::{Answer, Call, gone};
 use crate::validate::{self, invalid};
-use crate::{body, clock, policy};
+use crate::{body, clock, mirrors, policy};
 
 /// Room for some 3,000 revoked URLs. Every front that uses the bucket reads it twice a second.
 const MAX_RECORD_BYTES: usize = 64 << 10;
@@ -66,9 +66,14 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         Box::pin(check_call(call, bucket, id)).await?;
     }
     if let Some(since) = request.standing_since.filter(|_| changes.is_empty()) {
-        return crate::standing::of(call, bucket, &since, request.of_every_shard).await;
+        let shards = match (request.of_every_shard, request.allow_partial) {
+            (false, _) => Shards::Root,
+            (true, false) => Shards::All,
+            (true, true) => Shards::Reached,
+        };
+        return mirrors::standing(call, bucket, &since, shards).await;
     } else if changes.is_empty() {
-        return send_settings(call, catalog, bucket, request.without_places).await;
+        return send_settings(call, catalog, bucket).await;
     }
     let revision = request.revision.ok_or_else(|| invalid("a change needs a revision"))?;
     let (mut is_of_map, mut is_of_log, mut is_of_ranges) = (false, false, false);
@@ -86,10 +91,6 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         }
     }
     let permit = if is_of_map || is_of_log { Some(queue_for_lifecycle(call).await?) } else { None };
-    let is_place =
-        matches!(&changes[..], [Change::Document(it)] if it.name.starts_with(Place::PREFIX));
-    // Nobody acts on a copy of a mirror's place, and the mirror's writes wait for this answer.
-    let lease = if is_place { Duration::ZERO } else { SETTINGS_LEASE };
     let is_of_lifecycle = changes.iter().any(|it| matches!(it, Change::Lifecycle(_)));
     commit(catalog, bucket, (revision, request.call), changes, clock::long_past(call.gateway))
         .await?;
@@ -103,11 +104,11 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         if permit.is_some() {
             copy_to_map(catalog, bucket, &[]).await?;
         }
-        tokio::join!(end_turn(permit), sleep(lease));
+        tokio::join!(end_turn(permit), sleep(SETTINGS_LEASE));
         if is_of_log {
             log::await_every_gateway(call).await?;
         }
-        send_settings(call, catalog, bucket, request.without_places).await
+        send_settings(call, catalog, bucket).await
     };
     rest.await.map_err(policy::after_commit)
 }
@@ -162,19 +163,9 @@ pub(crate) async fn put_first_in_force(
     }
 }
 
-async fn send_settings(
-    call: Call<'_>,
-    catalog: &Catalog,
-    bucket: BucketName<'_>,
-    without_places: bool,
-) -> Answer {
+async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>) -> Answer {
     body::send_report(call, (&call.gateway.memory.settings, WORKING_BYTES), async {
-        let read = async {
-            match without_places {
-                true => catalog.buckets().settings_without_places(bucket).await,
-                false => catalog.buckets().settings(bucket).await,
-            }
-        };
+        let read = catalog.buckets().settings(bucket);
         let (mut settings, map) = tokio::try_join!(read, catalog.refresh_map())?;
         settings.calls.clear();
         settings.encrypted_disks = call.gateway.encrypted_disks;
@@ -187,7 +178,7 @@ async fn send_settings(
 
 /// A change may not do what its author could not: a document can publish objects, and a lifecycle
 /// rule or a shorter time of keeping deletes them.
-fn authorize<'a>(
+pub(crate) fn authorize<'a>(
     call: Call<'a>,
     name: &'a str,
     changes: &[Change],
@@ -261,7 +252,7 @@ async fn commit(
     // Or those who are far away, and each keep a document up to date, would starve one another.
     let is_unchanged = matches!(&changes[..], [Change::Document(Document { name, replaces: Some(old), .. })]
         if before.documents.get(name).map_or(old.is_empty(), |it| it == old));
-    // Nothing undoes one, so it cannot override a later change. Nor may a mirror's saves hold it up.
+    // Nothing undoes one, so it cannot override a later change.
     let is_revocation = matches!(&changes[..], [Change::RevokeUrl(_)]);
     let mut settings = before.clone();
     settings.calls.extend(call);
@@ -298,6 +289,9 @@ fn apply(change: Change, settings: &mut BucketSettings) -> Result<(), Error> {
         }
         Change::Document(Document { name, content, .. }) if content.is_empty() => {
             settings.documents.remove(&name);
+        }
+        Change::Document(it) if it.name.starts_with(DOCUMENT_PREFIX) => {
+            return Err(invalid("that name is for a mirror's place: upgrade the mirror"));
         }
         Change::Document(Document { name, content, .. }) => {
             _ = settings.documents.insert(name, content)

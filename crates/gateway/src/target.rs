@@ -41,6 +41,7 @@ impl<'a> Target<'a> {
                 ("read_settings", &it.bucket, "")
             }
             Operation::ConfigureBucket(it) => ("change_settings", &it.bucket, ""),
+            Operation::MirrorPlaces(it) => ("mirror_places", &it.bucket, ""),
             Operation::ReportRefusal(it) => ("s3_refusal", &it.bucket, &it.name),
             Operation::ListBuckets(_)
             | Operation::ListUsage(_)

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::{FeedReader, Object, Waiter};
 use keelhaul_model::limits::MAX_NAME_BYTES;
+use keelhaul_model::object::watch::From;
 use keelhaul_model::object::{Get, Watch};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
@@ -53,7 +54,7 @@ async fn wait_for_object(
 
 /// Sends the next page of a feed, once it has a change or the wait is over (O-104).
 pub(crate) async fn watch(call: Call<'_>, admission: Admission, watch: Watch) -> Answer {
-    let Watch { bucket, prefix, from, wait_ms } = watch;
+    let Watch { bucket, prefix, from, wait_ms, allow_partial } = watch;
     validate::at_most("the prefix", prefix.len(), MAX_NAME_BYTES)?;
     let bucket = call.session.bucket(Verb::List, &bucket, &prefix)?;
     let until = end_of_wait(call, wait_ms)?;
@@ -63,6 +64,7 @@ pub(crate) async fn watch(call: Call<'_>, admission: Admission, watch: Watch) ->
         let _working_memory = call.take(memory, FeedReader::READ_BYTES).await?;
         Box::pin(call.catalog().feeds().open(bucket, prefix, from.as_ref())).await?
     };
+    reader.may_leave_out = allow_partial && matches!(from, Some(From::Cursor(_)));
     let charge = admission.end_with(call.try_charge(reader.waiting_bytes()))?;
     loop {
         if let Some(sent) = Box::pin(send_changes(call, &mut reader, until)).await? {

@@ -1,6 +1,6 @@
 //! How far behind the mirrors are that write to this cluster.
 
-use keelhaul_catalog::{Catalog, Error};
+use keelhaul_catalog::{BucketName, Catalog, Error};
 use keelhaul_model::mirror::Report;
 
 use crate::status::MirrorReport;
@@ -13,23 +13,17 @@ const MAX_ROUTE_BYTES: usize = 256;
 /// mirror that is dead or cut off shows as well as one that is slow.
 pub(crate) async fn find(catalog: &Catalog) -> Result<(Vec<MirrorReport>, u64), Error> {
     let (mut worst, mut rows) = (Vec::new(), 0);
-    let scan =
-        catalog.buckets().each_settings(|keelhaul_catalog::BucketName { tenant, .. }, settings| {
-            // A row of settings may be a hundred times as large as most rows.
-            rows += 100;
-            for mirror in Report::all_in(&settings) {
-                let at = worst.partition_point(|it: &MirrorReport| {
-                    it.mirror.lag_seconds >= mirror.lag_seconds
-                });
-                let route =
-                    mirror.route[..mirror.route.floor_char_boundary(MAX_ROUTE_BYTES)].into();
-                worst.insert(
-                    at,
-                    MirrorReport { tenant: tenant.into(), mirror: Report { route, ..mirror } },
-                );
-                worst.truncate(MAX_MIRRORS);
-            }
-        });
+    let scan = catalog.buckets().each_place(|BucketName { tenant, .. }, place| {
+        // A place may be ten times as large as most rows.
+        rows += 10;
+        let Some(mirror) = Report::of(&place) else { return };
+        let at =
+            worst.partition_point(|it: &MirrorReport| it.mirror.lag_seconds >= mirror.lag_seconds);
+        let route = mirror.route[..mirror.route.floor_char_boundary(MAX_ROUTE_BYTES)].into();
+        worst
+            .insert(at, MirrorReport { tenant: tenant.into(), mirror: Report { route, ..mirror } });
+        worst.truncate(MAX_MIRRORS);
+    });
     scan.await?;
     Ok((worst, rows))
 }

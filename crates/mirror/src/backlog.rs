@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use tokio::time::Instant;
 
+use crate::clearance::Sighting;
 use crate::copier::Rivals;
 
 /// How many names may wait, from the feed and from the lists. With more, small objects get further past
@@ -17,6 +18,8 @@ const MAX_LISTED: usize = 1 << 14;
 pub(crate) struct Look {
     pub(crate) size: u64,
     pub(crate) rivals: Rivals,
+    /// What the feed or the list last showed of the name.
+    pub(crate) sighting: Option<Sighting>,
     in_feed: Option<Ticket>,
     in_list: Option<Ticket>,
     in_dest_feed: Option<Ticket>,
@@ -114,18 +117,29 @@ impl Backlog {
         self.busy.len()
     }
 
-    /// Notes a change that left `version`, and gives the look to begin, unless one is under way.
+    /// Notes a change, and gives the look to begin, unless one is under way.
     pub(crate) fn changed(
         &mut self,
         name: &str,
-        version: Option<u64>,
+        sighting: Sighting,
         size: u64,
         cursor: String,
     ) -> Option<Look> {
         // A comparison copies versions of which the feed says nothing.
-        let rivals = if self.compared_to().is_some() { Rivals::Any } else { Rivals::Only(version) };
+        let rivals =
+            if self.compared_to().is_some() { Rivals::Any } else { Rivals::Only(sighting.version) };
         let in_feed = Some(self.feed.begin(Mark { cursor, passed: self.feed.head.passed }));
-        self.add(name, Look { size, rivals, in_feed, in_list: None, in_dest_feed: None })
+        self.add(
+            name,
+            Look {
+                size,
+                rivals,
+                sighting: Some(sighting),
+                in_feed,
+                in_list: None,
+                in_dest_feed: None,
+            },
+        )
     }
 
     /// Notes the end of a page of changes. If that was the feed's end, it has `passed` a time.
@@ -139,7 +153,14 @@ impl Backlog {
         let in_dest_feed = Some(self.dest_feed.begin(mark));
         self.add(
             name,
-            Look { size: 0, rivals: Rivals::None, in_feed: None, in_list: None, in_dest_feed },
+            Look {
+                size: 0,
+                rivals: Rivals::None,
+                sighting: None,
+                in_feed: None,
+                in_list: None,
+                in_dest_feed,
+            },
         )
     }
 
@@ -149,11 +170,18 @@ impl Backlog {
     }
 
     /// The same as [`Self::changed`], for the lists' next name.
-    pub(crate) fn listed(&mut self, name: &str, size: u64) -> Option<Look> {
+    pub(crate) fn listed(&mut self, name: &str, sighting: Sighting, size: u64) -> Option<Look> {
         let in_list = Some(self.list.begin(name.into()));
         self.add(
             name,
-            Look { size, rivals: Rivals::None, in_feed: None, in_list, in_dest_feed: None },
+            Look {
+                size,
+                rivals: Rivals::None,
+                sighting: Some(sighting),
+                in_feed: None,
+                in_list,
+                in_dest_feed: None,
+            },
         )
     }
 
@@ -169,7 +197,7 @@ impl Backlog {
             }
             Entry::Occupied(entry) => match entry.into_mut() {
                 Some(next) => {
-                    next.size = new.size;
+                    (next.size, next.sighting) = (new.size, new.sighting.or(next.sighting));
                     next.rivals = match (next.rivals, new.rivals) {
                         (Rivals::None, only) | (only, Rivals::None) => only,
                         _ => Rivals::Any,
@@ -230,13 +258,17 @@ mod tests {
 
     use super::*;
 
+    fn seen(version: Option<u64>) -> Sighting {
+        Sighting { version, at: Instant::now() }
+    }
+
     #[test]
     fn the_place_passes_no_change_whose_name_has_not_been_looked_at_since() {
         let mut backlog = Backlog::new("0".into(), None);
-        let first = backlog.changed("a", Some(1), 1, "1".into()).unwrap();
-        let other = backlog.changed("b", Some(1), 1, "2".into()).unwrap();
-        assert_eq!(backlog.changed("a", Some(2), 2, "3".into()), None);
-        assert_eq!(backlog.changed("a", Some(3), 3, "4".into()), None);
+        let first = backlog.changed("a", seen(Some(1)), 1, "1".into()).unwrap();
+        let other = backlog.changed("b", seen(Some(1)), 1, "2".into()).unwrap();
+        assert_eq!(backlog.changed("a", seen(Some(2)), 2, "3".into()), None);
+        assert_eq!(backlog.changed("a", seen(Some(3)), 3, "4".into()), None);
         backlog.reached("5".into(), Some(Instant::now()));
 
         assert_eq!(backlog.done("b", other), None);
@@ -252,7 +284,7 @@ mod tests {
     fn a_comparison_ends_only_after_the_changes_that_were_made_during_it() {
         let (mut backlog, start) = (Backlog::new("0".into(), Some(String::new())), Instant::now());
         let at = |seconds| start + Duration::from_secs(seconds);
-        let [a, b] = ["a", "b"].map(|name| backlog.listed(name, 1).unwrap());
+        let [a, b] = ["a", "b"].map(|name| backlog.listed(name, seen(Some(1)), 1).unwrap());
         backlog.listed_all();
         backlog.done("a", a);
         backlog.review(at(1));
@@ -262,7 +294,7 @@ mod tests {
 
         backlog.done("b", b);
         backlog.review(at(4));
-        let delete = backlog.changed("b", None, 0, "1".into()).unwrap();
+        let delete = backlog.changed("b", seen(None), 0, "1".into()).unwrap();
         backlog.reached("1".into(), Some(at(5)));
         backlog.review(at(6));
         assert_eq!((delete.rivals, &**backlog.compared_to().unwrap()), (Rivals::Any, "b"));

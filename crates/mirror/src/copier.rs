@@ -8,8 +8,9 @@ use keelhaul_client::{
     ObjectSource, PutOptions, SetOptions, Tag,
 };
 use keelhaul_model::limits::SMALL_BYTES;
+use tokio::time::Instant;
 
-use crate::clearance::Clearance;
+use crate::clearance::{Clearance, Sighting};
 use crate::echoes::Echoes;
 use crate::error::{Error, Result};
 use crate::lanes::{LARGE_BYTES, Lanes};
@@ -83,7 +84,13 @@ impl Copier {
     }
 
     /// Gives `name` a state that the source has had since this call. `size` is what it is likely to have.
-    pub(crate) async fn update(&self, name: &str, size: u64, rivals: Rivals) -> Result<()> {
+    pub(crate) async fn update(
+        &self,
+        name: &str,
+        size: u64,
+        rivals: Rivals,
+        sighting: Option<Sighting>,
+    ) -> Result<()> {
         let _turn = self.lanes.enter(size).await;
         let pair = self.pair(name);
         // A folder's own marker has no name at the top of a bucket.
@@ -93,7 +100,7 @@ impl Copier {
         let mut most_at_once = LARGE_BYTES;
         loop {
             // Boxed, so that the many names which wait do not carry room for it.
-            match Box::pin(self.attempt(&pair, size, rivals, most_at_once)).await {
+            match Box::pin(self.attempt(&pair, size, rivals, sighting, most_at_once)).await {
                 Err(Error::Dest(error)) if error.cause_kind() == ErrorKind::ConditionFailed => {
                     // It may fail each time, so the bytes now go ahead of the condition.
                     most_at_once = SMALL_BYTES;
@@ -108,7 +115,7 @@ impl Copier {
         let turn = self.lanes.enter(0).await;
         let Some(wanted) = Box::pin(self.head(&self.pair(name))).await? else { return Ok(()) };
         drop(turn);
-        self.update(name, wanted.size, Rivals::None).await
+        self.update(name, wanted.size, Rivals::None, None).await
     }
 
     fn pair(&self, name: &str) -> Pair {
@@ -120,6 +127,7 @@ impl Copier {
         pair: &Pair,
         size: u64,
         rivals: Rivals,
+        sighting: Option<Sighting>,
         most_at_once: u64,
     ) -> Result<()> {
         let probed = probe(&self.dest, &self.route.dest.bucket, &pair.to).await;
@@ -139,6 +147,7 @@ impl Copier {
 
         // Even if the two agree, a rival could land later, with nobody left to put that right.
         let version = wanted.as_ref().map(|it| it.version);
+        let known = sighting.filter(|it| it.version == version).map_or(Instant::now(), |it| it.at);
         let must_fence = rivals != Rivals::None && rivals != Rivals::Only(version);
         let content = |it: &ObjectInfo| (it.size, it.checksum, labels(it));
         if let Some(found) = &found
@@ -148,6 +157,7 @@ impl Copier {
         }
         match (wanted, found) {
             (None, found) if self.route.deletes && (found.is_some() || must_fence) => {
+                self.await_clearance(pair, known).await?;
                 self.delete(pair, seen).await
             }
             (None, _) => Ok(()),
@@ -160,7 +170,7 @@ impl Copier {
                     || is_rewrite(self.marks(pair), &wanted, &found)
                 {
                     let tag = self.marks(pair).tag_for(&wanted, seen.last);
-                    self.clearance.wait().await;
+                    self.await_clearance(pair, known).await?;
                     self.set(pair, seen, relabelling(&wanted, tag)).await?;
                     self.metrics.copied.inc();
                 } else if must_fence {
@@ -170,7 +180,7 @@ impl Copier {
                 Ok(())
             }
             (Some(wanted), _) => {
-                self.clearance.wait().await;
+                self.await_clearance(pair, known).await?;
                 let body = match body {
                     Some(body) => body,
                     None => self.open(pair, version).await.map_err(Error::Source)?,
@@ -183,6 +193,20 @@ impl Copier {
                 self.metrics.copied_bytes.inc_by(wanted.size);
                 Ok(())
             }
+        }
+    }
+
+    /// Returns once the saved place covers what was `known` of the name by that time.
+    async fn await_clearance(&self, pair: &Pair, known: Instant) -> Result<()> {
+        if self.clearance.covers(known, None).await {
+            return Ok(());
+        }
+        let shard = self.source.shard_of(&self.route.source.bucket, &pair.from).await;
+        let shard = shard.map_err(Error::Source)?;
+        // The name may only just have been moved to that shard.
+        match self.clearance.covers(Instant::now(), Some(shard)).await {
+            true => Ok(()),
+            false => Err(Error::ShardIsDown),
         }
     }
 
@@ -236,7 +260,6 @@ impl Copier {
 
     async fn delete(&self, pair: &Pair, seen: Seen) -> Result<()> {
         let options = DeleteOptions { condition: Some(seen.unchanged), ..DeleteOptions::default() };
-        self.clearance.wait().await;
         self.echoes.expect(&pair.to, ChangeKind::Delete, seen.last);
         let deleted = self.dest.delete(&self.route.dest.bucket, &pair.to, options).await;
         self.metrics.deleted.inc_by(deleted.map_err(Error::Dest)?.is_some().into());

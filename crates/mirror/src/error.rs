@@ -17,6 +17,9 @@ pub enum Error {
     /// One name keeps failing.
     #[error("cannot copy {0:?}")]
     Name(String, #[source] Box<Self>),
+    /// It has gone down since the name was read.
+    #[error("the source's shard for this name is down")]
+    ShardIsDown,
     /// There are no changes to follow.
     #[error(
         "the source keeps no feed of its changes: give it one with `keelhaul bucket set URL --feed`"
@@ -69,6 +72,7 @@ impl Error {
             Self::Source(error) | Self::Dest(error) => {
                 error.is_lasting() && error.cause_kind() != ErrorKind::StorageFull
             }
+            Self::ShardIsDown => false,
             _ => true,
         }
     }

@@ -1,14 +1,14 @@
 //! A mirror's life: finding its place, saving it, and beginning again after a failure.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_client::{Client, ErrorKind};
 use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
+use keelhaul_model::object::BucketStanding;
 use tokio::sync::{Mutex, watch};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::clearance::Clearance;
 use crate::copier::Copier;
@@ -17,18 +17,16 @@ use crate::error::{Error, Result};
 use crate::lanes::Lanes;
 use crate::losses::Losses;
 use crate::metrics::Metrics;
-use crate::place;
+use crate::place::Row;
 use crate::route::Route;
 use crate::session::Session;
 use crate::start::Start;
 
 /// Each save is a commit in the destination's root shard. A kill repeats the looks since the last.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
-/// The least rest after a save that writes have waited for. Shorter lowers the lag, but a change of
-/// the bucket's settings, such as a revocation, needs a round trip in which no place is saved.
-const LEAST_REST: Duration = Duration::from_millis(500);
-/// What is added to that for each part.
-const REST_MS: Range<u64> = 100..500;
+/// The least time between two renewals of the lineage, for each part of a route. All its parts together
+/// so make at most 100 saves a second.
+const RENEWAL_SPACING: Duration = Duration::from_millis(10);
 const RESTART_AFTER: Duration = Duration::from_secs(1);
 const GAUGES_EVERY: Duration = Duration::from_millis(100);
 /// How long a mirror that is told to stop waits to save its place.
@@ -51,26 +49,28 @@ pub struct Mirror {
     dest: Client,
     route: Route,
     metrics: Metrics,
-    /// Its cursor is empty unless a session is under way.
+    /// Its cursor is empty unless a session is under way. Its lineage is always one that has been saved.
     place: watch::Sender<Place>,
     /// Held during a save, which must not land after a later one.
-    saving: Mutex<()>,
+    row: Mutex<Row>,
 }
 
 impl Mirror {
     /// One that has yet to run.
     pub fn new(source: Client, dest: Client, route: Route, metrics: Metrics) -> Self {
         let place = watch::Sender::new(Place { began_ms: now_ms(), ..Place::default() });
-        Self { source, dest, route, metrics, place, saving: Mutex::default() }
+        let row = Mutex::new(Row::new(dest.clone(), route.clone()));
+        Self { source, dest, route, metrics, place, row }
     }
 
     /// Removes its place from the destination, so that its next run compares everything.
     pub async fn forget(&self) -> Result<()> {
-        let saved = place::load(&self.dest, &self.route).await?;
+        let mut row = self.row.lock().await;
+        let saved = row.load().await?;
         if let (None, Some((other, _))) = (saved.own, saved.overlapping.into_iter().next()) {
             return Err(Error::NoPlaceBut(other));
         }
-        place::remove(&self.dest, &self.route).await
+        row.remove().await
     }
 
     /// Copies. It may be dropped at any time.
@@ -135,7 +135,7 @@ impl Mirror {
             let keep_saving = async {
                 loop {
                     sleep(SAVE_EVERY).await;
-                    if self.save(None).await?.is_none() {
+                    if !self.save(None).await? {
                         return Ok::<(), Error>(());
                     }
                 }
@@ -160,54 +160,46 @@ impl Mirror {
                 }
             };
             if has_caught_up
-                && !(self.renew_lineage().await? && self.knows_losses(&mut losses).await?)
+                && !(self.renew_lineage().await?.is_some()
+                    && self.knows_losses(&mut losses).await?)
             {
                 continue;
             }
-            if self.save(None).await?.is_some() && has_caught_up {
+            if self.save(None).await? && has_caught_up {
                 return Ok(());
             }
         }
     }
 
-    /// Follows the source's lineage and saves it, at once if a write waits for that. It ends if the source may
+    /// Follows the source's lineage and saves it, at once if a write will need that. It ends if the source may
     /// have been put back, or the place is void.
     async fn keep_lineage(&self, clearance: &Clearance) -> Result<()> {
-        let (mut saved, mut is_wanted) = (Vec::new(), false);
         loop {
-            is_wanted = is_wanted || timeout(SAVE_EVERY, clearance.is_wanted()).await.is_ok();
+            let is_wanted = timeout(SAVE_EVERY, clearance.is_wanted()).await.is_ok();
             let asked = Instant::now();
             match self.renew_lineage().await {
-                Ok(true) => {}
+                Ok(Some(saved)) if saved.lineage == self.place.borrow().lineage => {
+                    clearance.give(asked, saved.partial.then_some(saved.reached));
+                }
+                // Another mirror has saved its own meanwhile.
+                Ok(Some(_)) => clearance.ask(),
                 // The copies meet any outage too, and report it.
-                Err(_) if !is_wanted => continue,
+                Err(_) if !is_wanted => {}
                 result => return result.map(drop),
             }
-            let lineage = self.place.borrow().lineage.clone();
-            let is_new = saved != lineage;
-            if is_new {
-                let Some(now) = self.save(Some(&saved)).await? else { return Ok(()) };
-                saved = now;
-            }
-            if saved == lineage {
-                clearance.give(asked);
-                if std::mem::take(&mut is_wanted) && is_new {
-                    let rest = Duration::from_millis(rand::random_range(REST_MS));
-                    sleep(LEAST_REST + SAVE_EVERY.min(rest * self.route.part.count())).await;
-                }
-            }
+            sleep_until(asked + RENEWAL_SPACING * self.route.part.count()).await;
         }
     }
 
-    /// Says whether it did, which is only if the source has not been put back.
-    async fn renew_lineage(&self) -> Result<bool> {
-        let (bucket, lineage) = (&self.route.source.bucket, self.place.borrow().lineage.clone());
-        let source = self.source.bucket_standing(bucket, &lineage).await.map_err(Error::Source)?;
+    /// Renews the saved lineage and saves that, unless the source has been put back or the place is void.
+    async fn renew_lineage(&self) -> Result<Option<BucketStanding>> {
+        let (bucket, earlier) = (&self.route.source.bucket, self.place.borrow().lineage.clone());
+        let source =
+            self.source.reachable_standing(bucket, &earlier).await.map_err(Error::Source)?;
         let is_same = !source.went_back && !source.unproven;
-        if is_same {
-            self.place.send_modify(|place| place.lineage = source.lineage);
-        }
-        Ok(is_same)
+        let is_saved = is_same
+            && (source.lineage == earlier || self.save(Some((&earlier, &source.lineage))).await?);
+        Ok(is_saved.then_some(source))
     }
 
     /// Whether the destination has lost no more objects than those `noted`.
@@ -220,26 +212,29 @@ impl Mirror {
         Ok(are_known)
     }
 
-    /// As [`place::advance`], and gives the lineage that is now saved. A recovery of the destination voids the place.
-    async fn save(&self, earlier: Option<&[u8]>) -> Result<Option<Vec<u8>>> {
-        let _alone = self.saving.lock().await;
+    /// Saves the place, with a lineage that was `renewed` from one to another if there is one. It gives false if
+    /// the place is void, as it is after a recovery of the destination.
+    async fn save(&self, renewed: Option<(&[u8], &[u8])>) -> Result<bool> {
+        let mut row = self.row.lock().await;
         let place = self.place.borrow().clone();
+        let (earlier, lineage) = renewed.unwrap_or((&place.lineage, &place.lineage));
+        let next = Place { lineage: lineage.into(), ..place.clone() };
         if !place.cursor.is_empty()
-            && let Some(saved) = place::advance(&self.dest, &self.route, &place, earlier).await?
+            && let Some(saved) = row.advance(&next, earlier).await?
         {
-            self.place.send_modify(|place| place.saves = saved.saves);
-            let origin = self.dest.origin().await.map_err(Error::Dest)?;
-            return Ok((origin == place.dest_origin).then_some(saved.lineage));
+            self.place
+                .send_modify(|place| (place.saves, place.lineage) = (saved.saves, saved.lineage));
+            return Ok(self.dest.origin().await.map_err(Error::Dest)? == place.dest_origin);
         }
-        Ok(None)
+        Ok(false)
     }
 
     async fn find_place(&self, is_once: bool) -> Result<Option<Place>> {
-        let Self { source, dest, route, .. } = self;
-        let saved = place::load(dest, route).await?;
+        let (Self { source, dest, route, .. }, mut row) = (self, self.row.lock().await);
+        let saved = row.load().await?;
         if let Some(own) = &saved.own {
             self.place.send_replace(Place { cursor: String::new(), ..own.clone() });
         }
-        Start { source, dest, route, is_once }.from(saved).await
+        Start { source, dest, route, is_once }.from(&mut row, saved).await
     }
 }

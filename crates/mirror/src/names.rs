@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::stream::{self, BoxStream, Peekable};
 use futures::{StreamExt, TryStreamExt, future};
-use keelhaul_client::{ChangePage, Client, Entry, ListOptions, WatchFrom};
+use keelhaul_client::{ChangePage, Client, Entry, ListOptions, ObjectInfo};
 use tokio::time::Instant;
 
 use crate::error::{Error, Result};
@@ -13,18 +13,20 @@ use crate::route::{Folder, Route};
 /// How long a request waits for a change. While nothing changes, the lag is up to twice this.
 const FEED_WAIT: Duration = Duration::from_millis(250);
 
-/// Names within a folder, in order, each with its size.
-pub(crate) type Names = BoxStream<'static, Result<(String, u64)>>;
+/// Names within a folder, in order, each with its object.
+pub(crate) type Names = BoxStream<'static, Result<(String, Option<ObjectInfo>)>>;
 
-/// The pages after `cursor`, each with the time at which it was asked for. It goes on after an error.
+/// The pages after `cursor`, each with the time at which it was asked for. It goes on after an error, and
+/// without a shard that is down.
 pub(crate) fn feed(
     client: Client,
     folder: Folder,
     cursor: String,
 ) -> BoxStream<'static, keelhaul_client::Result<(ChangePage, Instant)>> {
     let next = |(client, folder, cursor): (Client, Folder, String)| async move {
-        let (from, asked) = (WatchFrom::Cursor(cursor.clone()), Instant::now());
-        let page = client.changes(&folder.bucket, &folder.prefix, &from, FEED_WAIT).await;
+        let asked = Instant::now();
+        let page =
+            client.reachable_changes(&folder.bucket, &folder.prefix, &cursor, FEED_WAIT).await;
         let cursor = page.as_ref().map_or(cursor, |it| it.cursor.clone());
         Some((page.map(|it| (it, asked)), (client, folder, cursor)))
     };
@@ -51,12 +53,12 @@ pub(crate) fn list(
     let prefix = folder.prefix.clone();
     let options = ListOptions { prefix: prefix.clone(), start_after, ..ListOptions::default() };
     let within = move |Entry { name, object }| {
-        future::ok(name.strip_prefix(&prefix).map(str::to_owned).zip(object.map(|it| it.size)))
+        future::ok(name.strip_prefix(&prefix).map(str::to_owned).zip(object.map(Some)))
     };
     client.list(&folder.bucket, options).try_filter_map(within).map_err(side).boxed()
 }
 
-/// A name that is only `found` has nothing to copy, so its size is 0.
+/// A name that is only `found` has no object to copy.
 fn union(wanted: Names, found: Names) -> Names {
     let next = |(mut wanted, mut found): (Peekable<Names>, Peekable<Names>)| async move {
         let heads = tokio::join!(
@@ -69,7 +71,7 @@ fn union(wanted: Names, found: Names) -> Names {
             _ => (false, true),
         };
         let extra =
-            if is_found { found.try_next().await?.map(|(name, _)| (name, 0)) } else { None };
+            if is_found { found.try_next().await?.map(|(name, _)| (name, None)) } else { None };
         let item = if is_wanted { wanted.try_next().await? } else { extra };
         Ok(item.map(|item| (item, (wanted, found))))
     };

@@ -1,20 +1,19 @@
-//! How far a mirror has got. That is kept in a document of the destination's bucket, so it outlasts the
-//! mirror's machine and the source, and ends with the objects that it speaks of.
+//! How far a mirror has got. That is kept with the destination's bucket, so it outlasts the mirror's
+//! machine and the source, and ends with the objects that it speaks of.
 
-use keelhaul_client::{Client, ErrorKind};
+use keelhaul_client::Client;
 use keelhaul_model::mirror::Place;
-use parking_lot::Mutex;
+use keelhaul_model::object::MirrorPlace;
 use prost::Message;
 
 use crate::error::{Error, Result};
 use crate::route::{Folder, Part, Route};
 
-/// A document has 7 KiB, and a cursor may take 6. To go on from the start of a name skips nothing.
+/// A save has room for two places of 7 KiB, and a cursor may take 6. To go on from the start of a name skips nothing.
 const MAX_NAME_BYTES: usize = 512;
 
-/// A place that would pass either does without the destination's cursor, so the next run compares.
+/// A place that would pass this does without the destination's cursor, so the next run compares.
 const MAX_BYTES: usize = 6 << 10;
-const MAX_BYTES_OF_ALL_PARTS: usize = 40 << 10;
 
 /// The places that a destination has.
 pub(crate) struct Saved {
@@ -23,19 +22,75 @@ pub(crate) struct Saved {
     pub(crate) overlapping: Vec<(String, Place)>,
 }
 
-/// One that cannot be read is as good as none: everything is compared.
-pub(crate) async fn load(dest: &Client, route: &Route) -> Result<Saved> {
-    let mut documents =
-        dest.bucket_settings(&route.dest.bucket).await.map_err(Error::Dest)?.documents;
-    let own = documents.remove(&document(route)).and_then(|it| decode(&it));
-    let overlapping = documents.iter().filter_map(|(name, content)| {
-        let other = name.strip_prefix(Place::PREFIX)?;
-        overlaps(route, other)?.then_some((other.to_owned(), decode(content)?))
-    });
-    Ok(Saved { own, overlapping: overlapping.collect() })
+/// One mirror's row at the destination.
+pub(crate) struct Row {
+    dest: Client,
+    route: Route,
+    /// As it was last seen.
+    content: Vec<u8>,
 }
 
-/// `other` is as [`document`] describes a route.
+impl Row {
+    pub(crate) fn new(dest: Client, route: Route) -> Self {
+        Self { dest, route, content: Vec::new() }
+    }
+
+    /// A place that cannot be read is as good as none: everything is compared.
+    pub(crate) async fn load(&mut self) -> Result<Saved> {
+        let places = self.dest.mirror_places(&self.route.dest.bucket).await.map_err(Error::Dest)?;
+        let (own, others): (Vec<_>, _) =
+            places.into_iter().partition(|it| it.route == describe(&self.route));
+        self.content = own.into_iter().next().unwrap_or_default().content;
+        let overlapping = others.into_iter().filter_map(|MirrorPlace { route, content }| {
+            overlaps(&self.route, &route)?.then_some((route, decode(&content)?))
+        });
+        Ok(Saved { own: decode(&self.content), overlapping: overlapping.collect() })
+    }
+
+    /// For a place that vouches for nothing, and so may replace any other.
+    pub(crate) async fn begin(&mut self, place: Place) -> Result<()> {
+        self.store(|_| (encode(place.clone()), ())).await
+    }
+
+    /// Saves it and gives it as saved, unless the place that it follows from has gone. So may the objects
+    /// have, with their bucket or their disk.
+    ///
+    /// Another mirror may have saved a later lineage. So this one's is saved only in place of the `earlier`
+    /// one that it was renewed from.
+    pub(crate) async fn advance(&mut self, place: &Place, earlier: &[u8]) -> Result<Option<Place>> {
+        self.store(|content| match decode(content).filter(|it| it.id == place.id) {
+            Some(Place { saves, lineage, .. }) if saves >= place.saves => {
+                let lineage = if earlier == lineage { place.lineage.clone() } else { lineage };
+                let next = Place { saves: saves + 1, lineage, ..place.clone() };
+                (encode(next.clone()), Some(next))
+            }
+            // Or its count would rise again, and another mirror would not notice.
+            Some(older) => (encode(Place { id: rand::random(), ..older }), None),
+            None => (content.to_vec(), None),
+        })
+        .await
+    }
+
+    pub(crate) async fn remove(&mut self) -> Result<()> {
+        self.store(|_| (Vec::new(), ())).await
+    }
+
+    /// Each edit is safe to repeat, so it does not matter whether an attempt that lost a race had taken effect.
+    async fn store<T>(&mut self, edit: impl Fn(&[u8]) -> (Vec<u8>, T)) -> Result<T> {
+        loop {
+            let (content, outcome) = edit(&self.content);
+            let place = MirrorPlace { route: describe(&self.route), content: content.clone() };
+            let saved =
+                self.dest.save_mirror_place(&self.route.dest.bucket, place, self.content.clone());
+            self.content = saved.await.map_err(Error::Dest)?;
+            if self.content == content {
+                return Ok(outcome);
+            }
+        }
+    }
+}
+
+/// `other` is as [`describe`] gives it.
 fn overlaps(route: &Route, other: &str) -> Option<bool> {
     let in_parts = other.rsplit_once(", part ").and_then(|it| Some((it.0, it.1.parse().ok()?)));
     let (folders, part) = in_parts.unwrap_or((other, Part::WHOLE));
@@ -48,72 +103,23 @@ fn overlaps(route: &Route, other: &str) -> Option<bool> {
     Some(route.part.overlaps(part) && meets(&route.source, source)? && meets(&route.dest, dest)?)
 }
 
-/// For a place that vouches for nothing, and so may replace any other.
-pub(crate) async fn begin(dest: &Client, route: &Route, place: Place) -> Result<()> {
-    store(dest, route, |_| encode(route, place.clone())).await
-}
-
-/// Saves it and gives it as saved, unless the place that it follows from has gone. So may the objects have,
-/// with their bucket or their disk.
-///
-/// Another mirror may have saved a later lineage. So this one's is saved only in place of an `earlier` one,
-/// which was seen there before the source was asked for this.
-pub(crate) async fn advance(
-    dest: &Client,
-    route: &Route,
-    place: &Place,
-    earlier: Option<&[u8]>,
-) -> Result<Option<Place>> {
-    let saved = Mutex::new(None);
-    let edit = |content: Vec<u8>| {
-        *saved.lock() = None;
-        match decode(&content).filter(|it| it.id == place.id) {
-            Some(Place { saves, lineage, .. }) if saves >= place.saves => {
-                let lineage =
-                    if earlier == Some(&lineage) { place.lineage.clone() } else { lineage };
-                let next = Place { saves: saves + 1, lineage, ..place.clone() };
-                encode(route, saved.lock().insert(next).clone())
-            }
-            // Or its count would rise again, and another mirror would not notice.
-            Some(older) => encode(route, Place { id: rand::random(), ..older }),
-            None => content,
-        }
-    };
-    store(dest, route, edit).await?;
-    Ok(saved.into_inner())
-}
-
 fn decode(content: &[u8]) -> Option<Place> {
     Place::decode(content).ok().filter(|it| !it.cursor.is_empty())
 }
 
-fn encode(route: &Route, mut place: Place) -> Vec<u8> {
+fn encode(mut place: Place) -> Vec<u8> {
     if let Some(name) = &mut place.compared_to {
         name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
     }
-    if place.encoded_len() > MAX_BYTES.min(route.part.share_of(MAX_BYTES_OF_ALL_PARTS)) {
+    if place.encoded_len() > MAX_BYTES {
         place.dest_cursor.clear();
     }
     place.encode_to_vec()
 }
 
-pub(crate) async fn remove(dest: &Client, route: &Route) -> Result<()> {
-    store(dest, route, |_| Vec::new()).await
-}
-
-/// Each edit is safe to repeat, so it does not matter whether an attempt that lost a race had taken effect.
-async fn store(dest: &Client, route: &Route, edit: impl Fn(Vec<u8>) -> Vec<u8>) -> Result<()> {
-    loop {
-        match dest.edit_document(&route.dest.bucket, &document(route), &edit).await {
-            Err(error) if error.cause_kind() == ErrorKind::ConditionFailed => {}
-            result => return result.map_err(Error::Dest),
-        }
-    }
-}
-
-fn document(Route { source, dest, part, .. }: &Route) -> String {
+fn describe(Route { source, dest, part, .. }: &Route) -> String {
     match *part {
-        Part::WHOLE => format!("{}{source} to {dest}", Place::PREFIX),
-        part => format!("{}{source} to {dest}, part {part}", Place::PREFIX),
+        Part::WHOLE => format!("{source} to {dest}"),
+        part => format!("{source} to {dest}, part {part}"),
     }
 }

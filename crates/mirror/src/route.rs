@@ -80,7 +80,7 @@ impl Part {
     /// All the names.
     pub const WHOLE: Self = Self { number: 1, of: 1 };
 
-    /// Each part has a place in its bucket's settings, which have only so much room.
+    /// Each part reads the whole feed and the whole list.
     const MOST: u32 = 32;
 
     /// Whether they may have a name in common.
@@ -90,10 +90,6 @@ impl Part {
 
     pub(crate) fn count(self) -> u32 {
         self.of
-    }
-
-    pub(crate) fn share_of(self, bytes: usize) -> usize {
-        bytes / self.of as usize
     }
 
     /// Saved places depend on this, so it must never change.

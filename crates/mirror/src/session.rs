@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_client::{ChangeKind, ChangePage};
+use keelhaul_client::{ChangeKind, ChangePage, ObjectInfo};
 use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
@@ -14,6 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::backlog::{Backlog, Look};
+use crate::clearance::Sighting;
 use crate::copier::Copier;
 use crate::error::{Error, Result};
 use crate::names;
@@ -95,24 +96,28 @@ impl Session {
         }
     }
 
-    fn take_page(&mut self, ChangePage { changes, cursor, more }: ChangePage, asked: Instant) {
-        let route = &self.copier.clone().route;
-        for change in changes {
+    fn take_page(&mut self, page: ChangePage, asked: Instant) {
+        let (Copier { route, clearance, .. }, at) = (&*self.copier.clone(), Instant::now());
+        let passed = passed(&page, asked);
+        for change in page.changes {
             let version = (change.kind() == ChangeKind::Put).then_some(change.version);
             if let Some(name) = change.name.strip_prefix(&route.source.prefix)
                 && route.part.has(name)
                 && (version.is_some() || route.deletes)
-                && let Some(look) = self.backlog.changed(name, version, change.size, change.cursor)
+                && let Some(look) =
+                    self.backlog.changed(name, Sighting { version, at }, change.size, change.cursor)
             {
+                clearance.ask();
                 self.begin(Job { name: name.into(), look, failures: 0 });
             }
         }
-        self.backlog.reached(cursor, (!more).then_some(asked));
+        self.backlog.reached(page.cursor, passed);
     }
 
-    fn take_dest_page(&mut self, ChangePage { changes, cursor, more }: ChangePage, asked: Instant) {
+    fn take_dest_page(&mut self, page: ChangePage, asked: Instant) {
         let Copier { route, echoes, .. } = &*self.copier.clone();
-        for change in changes {
+        let passed = passed(&page, asked);
+        for change in page.changes {
             if let Some(name) = change.name.strip_prefix(&route.dest.prefix)
                 && route.part.has(name)
                 && (1..=MAX_NAME_BYTES).contains(&(route.source.prefix.len() + name.len()))
@@ -122,13 +127,15 @@ impl Session {
                 self.begin(Job { name: name.into(), look, failures: 0 });
             }
         }
-        self.backlog.dest_reached(cursor, (!more).then_some(asked));
+        self.backlog.dest_reached(page.cursor, passed);
     }
 
-    fn take_name(&mut self, next: Option<(String, u64)>) {
-        let Some((name, size)) = next else { return self.backlog.listed_all() };
+    fn take_name(&mut self, next: Option<(String, Option<ObjectInfo>)>) {
+        let Some((name, object)) = next else { return self.backlog.listed_all() };
+        let (version, size) = object.map_or((None, 0), |it| (Some(it.version), it.size));
         if self.copier.route.part.has(&name)
-            && let Some(look) = self.backlog.listed(&name, size)
+            && let Some(look) =
+                self.backlog.listed(&name, Sighting { version, at: Instant::now() }, size)
         {
             self.begin(Job { name, look, failures: 0 });
         }
@@ -142,7 +149,11 @@ impl Session {
             }
             let result = match job.look.is_only_for_dest() {
                 true => copier.restore(&job.name).await,
-                false => copier.update(&job.name, job.look.size, job.look.rivals).await,
+                false => {
+                    copier
+                        .update(&job.name, job.look.size, job.look.rivals, job.look.sighting)
+                        .await
+                }
             };
             (job, result)
         });
@@ -190,4 +201,9 @@ impl Session {
         });
         passed
     }
+}
+
+/// The time at which `page` was asked for, if it shows that the feed has nothing more from before then.
+fn passed(page: &ChangePage, asked: Instant) -> Option<Instant> {
+    (!page.more && !page.partial).then_some(asked)
 }

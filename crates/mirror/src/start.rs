@@ -10,7 +10,7 @@ use keelhaul_model::now_ms;
 use crate::error::{Error, Result};
 use crate::losses::Losses;
 use crate::names;
-use crate::place::{self, Saved};
+use crate::place::{Row, Saved};
 use crate::route::{Folder, Route};
 
 /// For so long a mirror goes on copying between two saves of its place.
@@ -35,88 +35,99 @@ enum Since {
 impl Start<'_> {
     /// The saved place if that is still good, and otherwise the start of a full comparison. There is none
     /// if the saved one has been replaced meanwhile.
-    pub(crate) async fn from(&self, Saved { own, overlapping }: Saved) -> Result<Option<Place>> {
+    ///
+    /// To go on from the saved place needs only some of the source's shards. A comparison needs them all.
+    pub(crate) async fn from(
+        &self,
+        row: &mut Row,
+        Saved { own, overlapping }: Saved,
+    ) -> Result<Option<Place>> {
         let Route { source, dest, deletes, .. } = self.route;
         let mut place = self.new_place(own.as_ref()).await?;
         let losses = Losses::at(self.dest, self.route).await?;
         losses.note_in(&mut place);
-        for (other, saved) in overlapping.iter().filter(|_| own.is_none()) {
-            if self.since(saved, &place).await? == Since::WentBack {
-                return Err(Error::SourceWentBackFor(other.clone()));
-            }
-        }
-        let mut reason = "this mirror has no place yet";
-        let is_first = own.as_ref().is_none_or(|it| *deletes && !it.deletes);
-        if let Some(saved) = own {
-            let since = self.since(&saved, &place).await?;
-            if since == Since::WentBack {
-                if !saved.is_refused {
-                    place::advance(
-                        self.dest,
-                        self.route,
-                        &Place { is_refused: true, ..saved },
-                        None,
-                    )
-                    .await?;
+        let Some(saved) = own else {
+            let standing = self.source.bucket_standing(&source.bucket, &[]).await;
+            place.lineage = standing.map_err(Error::Source)?.lineage;
+            for (other, saved) in overlapping {
+                if self.since(&saved, &place).await?.0 == Since::WentBack {
+                    return Err(Error::SourceWentBackFor(other));
                 }
-                return Err(Error::SourceWentBack);
-            } else if !losses.are_known_to(&saved, None) {
-                reason = "the destination has lost objects";
-            } else if saved.dest_origin == place.dest_origin {
-                let Place {
-                    cursor, compared_to, adopted_ms, lineage, dest_losses, lost_names, ..
-                } = place;
-                let (lacks_deletes, earlier) = (*deletes && !saved.deletes, saved.lineage.clone());
-                place = Place {
-                    deletes: *deletes,
-                    adopted_ms,
-                    lineage,
-                    dest_losses,
-                    lost_names,
-                    is_refused: false,
-                    ..saved
-                };
-                if since == Since::Expired {
-                    (reason, place.cursor) = ("the cursor has expired", cursor);
-                } else if lacks_deletes {
-                    (reason, place.cursor) = ("earlier deletes were not copied", cursor);
-                } else if self.is_once || place.dest_cursor.is_empty() {
-                    reason = "anything may have changed at the destination";
-                } else {
-                    tracing::info!(%source, %dest, "going on from the saved place");
-                    return Ok(Some(place));
-                }
-                place.compared_to = compared_to;
-                place.dest_cursor = self
-                    .prepare_comparison(lacks_deletes || place.complete_ms.is_none(), reason)
-                    .await?;
-                return place::advance(self.dest, self.route, &place, Some(&earlier)).await;
-            } else {
-                reason = "the destination has been recovered";
             }
+            return self.begin(row, place, true, "this mirror has no place yet").await;
+        };
+
+        let (earlier, lacks_deletes) = (saved.lineage.clone(), *deletes && !saved.deletes);
+        let since;
+        (since, place.lineage) = self.since(&saved, &place).await?;
+        if since == Since::WentBack {
+            if !saved.is_refused {
+                row.advance(&Place { is_refused: true, ..saved }, &earlier).await?;
+            }
+            // A source with no feed is more likely the wrong one than a recovered one.
+            let no_feed =
+                self.cursor_from_now().await.err().filter(|it| matches!(it, Error::NoFeed));
+            return Err(no_feed.unwrap_or(Error::SourceWentBack));
+        } else if !losses.are_known_to(&saved, None) {
+            return self.begin(row, place, lacks_deletes, "the destination has lost objects").await;
+        } else if saved.dest_origin != place.dest_origin {
+            return self
+                .begin(row, place, lacks_deletes, "the destination has been recovered")
+                .await;
         }
+        let Place { adopted_ms, lineage, dest_losses, lost_names, .. } = place;
+        place = Place {
+            deletes: *deletes,
+            adopted_ms,
+            lineage,
+            dest_losses,
+            lost_names,
+            is_refused: false,
+            ..saved
+        };
+        let reason = if since == Since::Expired {
+            Some("the cursor has expired")
+        } else {
+            lacks_deletes.then_some("earlier deletes were not copied")
+        };
+        if reason.is_some() {
+            place.cursor = self.cursor_from_now().await?;
+        }
+        if reason.is_some() || self.is_once || place.dest_cursor.is_empty() {
+            let reason = reason.unwrap_or("anything may have changed at the destination");
+            let is_first = lacks_deletes || place.complete_ms.is_none();
+            place.compared_to = Some(String::new());
+            place.dest_cursor = self.prepare_comparison(is_first, reason).await?;
+        } else {
+            tracing::info!(%source, %dest, "going on from the saved place");
+        }
+        row.advance(&place, &earlier).await
+    }
+
+    /// Saves a new place, from which every name is compared.
+    async fn begin(
+        &self,
+        row: &mut Row,
+        mut place: Place,
+        is_first: bool,
+        reason: &str,
+    ) -> Result<Option<Place>> {
+        place.cursor = self.cursor_from_now().await?;
         place.dest_cursor = self.prepare_comparison(is_first, reason).await?;
         // Whoever takes over must read the changes to what this mirror is about to copy.
-        place::begin(self.dest, self.route, place.clone()).await?;
+        row.begin(place.clone()).await?;
         Ok(Some(place))
     }
 
+    /// It has yet to be given a cursor and a lineage.
     async fn new_place(&self, own: Option<&Place>) -> Result<Place> {
-        let Route { source, deletes, .. } = self.route;
         // A mirror from before there were marks has made its last copies about when it last vouched.
         let adopted_ms =
             own.and_then(|it| it.adopted_ms.or(it.complete_ms.map(|it| it + LAST_COPIES_MS)));
         Ok(Place {
-            cursor: self.cursor_after(WatchFrom::Now).await.map_err(Error::of_feed)?,
             compared_to: Some(String::new()),
-            lineage: self
-                .source
-                .bucket_standing(&source.bucket, &[])
-                .await
-                .map_err(Error::Source)?
-                .lineage,
             began_ms: now_ms(),
-            deletes: *deletes,
+            deletes: self.route.deletes,
             source_origin: self.source.origin().await.map_err(Error::Source)?,
             dest_origin: self.dest.origin().await.map_err(Error::Dest)?,
             former_origins: own.map(Place::dest_origins).unwrap_or_default(),
@@ -126,30 +137,47 @@ impl Start<'_> {
         })
     }
 
-    async fn since(&self, saved: &Place, now: &Place) -> Result<Since> {
-        let has_expired = match self.cursor_after(WatchFrom::Cursor(saved.cursor.clone())).await {
-            _ if saved.source_origin != now.source_origin => return Ok(Since::WentBack),
+    /// With the lineage that follows from the saved one.
+    async fn since(&self, saved: &Place, now: &Place) -> Result<(Since, Vec<u8>)> {
+        let Folder { bucket, prefix } = &self.route.source;
+        if saved.source_origin != now.source_origin {
+            return Ok((Since::WentBack, Vec::new()));
+        }
+        let from = WatchFrom::Cursor(saved.cursor.clone());
+        let mut standing =
+            self.source.reachable_standing(bucket, &saved.lineage).await.map_err(Error::Source)?;
+        // Only its own feed can vouch for a shard that is unproven.
+        let page = match standing.unproven || saved.is_refused {
+            true => self.source.changes(bucket, prefix, &from, Duration::ZERO).await,
+            false => {
+                self.source.reachable_changes(bucket, prefix, &saved.cursor, Duration::ZERO).await
+            }
+        };
+        let has_expired = match page {
             Ok(_) => false,
             // One that is invalid is another cluster's.
             Err(error) if error.feed_went_back() || error.kind() == ErrorKind::Invalid => {
-                return Ok(Since::WentBack);
+                return Ok((Since::WentBack, Vec::new()));
             }
             Err(error) if error.kind() == ErrorKind::CursorExpired => true,
             Err(error) => return Err(Error::of_feed(error)),
         };
-        // A feed that has been trimmed just up to the cursor takes it, whatever came before.
-        let standing = self.source.bucket_standing(&self.route.source.bucket, &saved.lineage).await;
-        let standing = standing.map_err(Error::Source)?;
-        Ok(match has_expired {
+        if standing.partial && (has_expired || saved.is_refused) {
+            standing =
+                self.source.bucket_standing(bucket, &saved.lineage).await.map_err(Error::Source)?;
+        }
+        let since = match has_expired {
+            // A feed that has been trimmed just up to the cursor takes it, whatever came before.
             _ if standing.went_back => Since::WentBack,
             false => Since::InTheFeed,
             true if saved.is_refused || standing.unproven => Since::WentBack,
             true => Since::Expired,
-        })
+        };
+        Ok((since, standing.lineage))
     }
 
-    async fn cursor_after(&self, from: WatchFrom) -> keelhaul_client::Result<String> {
-        cursor_in(self.source, &self.route.source, from).await
+    async fn cursor_from_now(&self) -> Result<String> {
+        cursor_in(self.source, &self.route.source).await.map_err(Error::of_feed)
     }
 
     /// Gives the cursor from which to follow the destination.
@@ -174,7 +202,7 @@ impl Start<'_> {
         // A comparison cannot fence the names that neither side has, and another mirror may yet write one.
         self.dest.raise_absences(&dest.bucket).await.map_err(Error::Dest)?;
         loop {
-            match cursor_in(self.dest, dest, WatchFrom::Now).await {
+            match cursor_in(self.dest, dest).await {
                 Err(error) if error.kind() != ErrorKind::NoFeed => return Err(Error::Dest(error)),
                 Err(_) if self.is_once => return Ok(String::new()),
                 Err(_) => self.dest.add_feed(&dest.bucket).await.map_err(Error::Dest)?,
@@ -184,10 +212,9 @@ impl Start<'_> {
     }
 }
 
-async fn cursor_in(
-    client: &Client,
-    folder: &Folder,
-    from: WatchFrom,
-) -> keelhaul_client::Result<String> {
-    Ok(client.changes(&folder.bucket, &folder.prefix, &from, Duration::ZERO).await?.cursor)
+async fn cursor_in(client: &Client, folder: &Folder) -> keelhaul_client::Result<String> {
+    Ok(client
+        .changes(&folder.bucket, &folder.prefix, &WatchFrom::Now, Duration::ZERO)
+        .await?
+        .cursor)
 }

@@ -6,12 +6,25 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use crate::now_ms;
-use crate::object::BucketSettings;
+use crate::object::{BucketSettings, MirrorPlace};
 
 /// A place remembers so many recoveries of its destination.
 const MAX_ORIGINS: usize = 17;
 
-/// The content of a mirror's document in its destination's settings.
+/// Before catalog format 5, a place was a document of its bucket's, named by this and its route.
+pub const DOCUMENT_PREFIX: &str = "mirror-1:";
+
+/// Takes the places out of settings that were stored before catalog format 5.
+pub fn take_places(settings: &mut BucketSettings) -> Vec<MirrorPlace> {
+    let places = settings.documents.extract_if(.., |name, _| name.starts_with(DOCUMENT_PREFIX));
+    let place = |(name, content): (String, _)| MirrorPlace {
+        route: name[DOCUMENT_PREFIX.len()..].into(),
+        content,
+    };
+    places.map(place).collect()
+}
+
+/// The content of a [`MirrorPlace`].
 #[derive(Clone, PartialEq, Message)]
 pub struct Place {
     /// Every change before this has been dealt with.
@@ -68,9 +81,6 @@ pub struct Place {
 }
 
 impl Place {
-    /// What the names of these documents begin with. Another format would have another number.
-    pub const PREFIX: &str = "mirror-1:";
-
     /// The present one, and then the former ones.
     pub fn dest_origins(&self) -> Vec<u64> {
         let former = self.former_origins.iter().copied().filter(|it| *it != self.dest_origin);
@@ -97,17 +107,12 @@ pub struct Report {
 }
 
 impl Report {
-    /// Of each mirror that has a place in the bucket with these settings.
-    pub fn all_in(settings: &BucketSettings) -> Vec<Self> {
-        let report = |(name, content): (&String, &Vec<u8>)| {
-            let route = name.strip_prefix(Place::PREFIX)?.replace(char::is_control, "?");
-            let place = Place::decode(&content[..]).ok()?;
-            let (lag_seconds, comparing) = (place.lag_seconds(), place.compared_to.is_some());
-            Some(Self { route, complete_ms: place.complete_ms, lag_seconds, comparing })
-        };
-        let mut reports = Vec::from_iter(settings.documents.iter().filter_map(report));
-        reports.sort_by(|a, b| a.route.cmp(&b.route));
-        reports
+    /// There is none if the place cannot be read.
+    pub fn of(MirrorPlace { route, content }: &MirrorPlace) -> Option<Self> {
+        let (route, place) =
+            (route.replace(char::is_control, "?"), Place::decode(&content[..]).ok()?);
+        let (lag_seconds, comparing) = (place.lag_seconds(), place.compared_to.is_some());
+        Some(Self { route, complete_ms: place.complete_ms, lag_seconds, comparing })
     }
 }
 
@@ -122,19 +127,17 @@ impl fmt::Display for Report {
     }
 }
 
-/// For a bucket that may have lost objects: no place vouches for it until a mirror has compared again.
+/// For a bucket that may have lost objects: its place vouches for nothing until the mirror has compared again.
 ///
 /// Its copies may keep the `origin` that has ended as their id, though no mirror has seen that.
-pub fn withdraw_claims(settings: &mut BucketSettings, origin: u64) {
-    for (_, content) in settings.documents.iter_mut().filter(|it| it.0.starts_with(Place::PREFIX)) {
-        if let Ok(mut place) = Place::decode(&content[..]) {
-            if !place.dest_origins().contains(&origin) {
-                place.former_origins.insert(0, origin);
-                place.former_origins.truncate(MAX_ORIGINS);
-            }
-            let began_ms = place.complete_ms.unwrap_or(place.began_ms);
-            *content = Place { complete_ms: None, began_ms, id: place.id.wrapping_add(1), ..place }
-                .encode_to_vec();
+pub fn withdraw_claim(MirrorPlace { content, .. }: &mut MirrorPlace, origin: u64) {
+    if let Ok(mut place) = Place::decode(&content[..]) {
+        if !place.dest_origins().contains(&origin) {
+            place.former_origins.insert(0, origin);
+            place.former_origins.truncate(MAX_ORIGINS);
         }
+        let began_ms = place.complete_ms.unwrap_or(place.began_ms);
+        *content = Place { complete_ms: None, began_ms, id: place.id.wrapping_add(1), ..place }
+            .encode_to_vec();
     }
 }

@@ -278,7 +278,7 @@ impl Account {
         if !is_bucket_name(bucket) {
             return Err(s3_error!(InvalidBucketName));
         }
-        let fetch = async || self.clients.lease()?.bucket_settings_without_places(bucket).await;
+        let fetch = async || self.clients.lease()?.bucket_settings(bucket).await;
         self.settings.get(bucket, fetch).await.map_err(to_s3)
     }
 

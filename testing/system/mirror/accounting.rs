@@ -7,9 +7,8 @@ use std::time::Duration;
 
 use keelhaul_client::{ErrorKind, WatchFrom};
 use keelhaul_lab::{Cluster, KIB, damage_every, eventually, keelhaul};
-use keelhaul_model::mirror::{Place, Report};
+use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
-use prost::Message;
 use rustix::process::Signal;
 
 use crate::copying::label;
@@ -29,8 +28,7 @@ fn back_up(site: &Site) -> impl Fn() {
 }
 
 async fn is_vouched_for(site: &Site) -> bool {
-    let settings = site.client.bucket_settings(BUCKET).await.unwrap();
-    Report::all_in(&settings).iter().any(|it| it.complete_ms.is_some())
+    site.reports(BUCKET).await.iter().any(|it| it.complete_ms.is_some())
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -112,16 +110,15 @@ async fn a_mirror_does_not_take_anothers_place_in_a_new_bucket_for_its_own() {
     let running = Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
     eventually("the first copy has ended", async || is_vouched_for(&west).await).await;
     running.signal(Signal::STOP);
-    let documents = west.client.bucket_settings(BUCKET).await.unwrap().documents;
+    let (route, old) = west.place().await;
     west.delete("master").await;
     west.run("rb kh://masters");
     west.run("mb kh://masters");
 
     // As a second mirror leaves it, if that is killed as it begins to compare.
-    let (name, old) = documents.into_iter().next().unwrap();
-    let cursor = Place::decode(&old[..]).unwrap().cursor;
+    let cursor = old.cursor;
     let place = Place { cursor, compared_to: Some(String::new()), saves: 1000, ..Place::default() };
-    west.client.set_document(BUCKET, &name, place.encode_to_vec()).await.unwrap();
+    west.set_place(route, &place).await;
     running.signal(Signal::CONT);
     east.await_equal(&west).await;
 }
@@ -207,7 +204,7 @@ async fn a_trial_without_deletes_does_not_let_an_empty_source_empty_the_destinat
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_place_is_saved_in_one_round_though_anothers_is_saved_meanwhile() {
+async fn a_document_is_saved_in_one_round_though_another_is_saved_meanwhile() {
     let [west] = Site::several([single]);
     let (rounds, runtime) = (AtomicU8::new(0), tokio::runtime::Handle::current());
     for (rival, expected) in [("other", &b"own"[..]), ("own", b"rivalown")] {
@@ -230,11 +227,9 @@ async fn a_place_from_before_marks_adopts_no_later_write_until_it_is_forgotten()
     let [east, west] = Site::pair();
     east.put("film", 1).await;
     east.mirror_once(&west, "");
-    let documents = west.client.bucket_settings(BUCKET).await.unwrap().documents;
-    let (name, content) = documents.into_iter().next().unwrap();
-    let mut place = Place::decode(&content[..]).unwrap();
+    let (route, mut place) = west.place().await;
     (place.adopted_ms, place.complete_ms) = (None, Some(place.complete_ms() - 60_000));
-    west.client.set_document(BUCKET, &name, place.encode_to_vec()).await.unwrap();
+    west.set_place(route, &place).await;
     east.mirror_once(&west, "--part 1/2");
     west.put("film", 2).await;
     east.mirror_fails(&west, "--once", 1, "someone else has written");
@@ -300,10 +295,7 @@ async fn a_running_mirror_vouches_beside_others_names_but_not_for_a_copy_that_th
     east.put("film", 1).await;
     let _running = Running::start(mirror(&east.config(), &west.config(), BUCKET, "--delete"));
     eventually("the first copy has ended", async || is_vouched_for(&west).await).await;
-    let place = async || {
-        let documents = west.client.bucket_settings(BUCKET).await.unwrap().documents;
-        Place::decode(&documents.into_values().next().unwrap()[..]).unwrap()
-    };
+    let place = async || west.place().await.1;
     west.put("notes", 2).await;
     let written_ms = now_ms();
     eventually("it goes on", async || place().await.complete_ms() > written_ms).await;

@@ -68,10 +68,7 @@ async fn parts_share_the_names_and_each_keeps_its_place() {
     let (began_ms, options) = (keelhaul_model::now_ms(), "--part 1/2 --delete");
     let running = Running::start(mirror(&east.config(), &west.config(), BUCKET, options));
     eventually("it has caught up", async || {
-        let settings = west.client.bucket_settings(BUCKET).await.unwrap();
-        keelhaul_model::mirror::Report::all_in(&settings)
-            .iter()
-            .any(|it| it.complete_ms > Some(began_ms))
+        west.reports(BUCKET).await.iter().any(|it| it.complete_ms > Some(began_ms))
     })
     .await;
     drop(running);

@@ -83,9 +83,7 @@ async fn under_faults_a_copy_shows_only_the_sources_versions_in_order_and_ends_e
     let ended_ms = keelhaul_model::now_ms();
     for bucket in [BUCKET, "kept"] {
         let has_caught_up = async || {
-            let reports = keelhaul_model::mirror::Report::all_in(
-                &west.client.bucket_settings(bucket).await.unwrap(),
-            );
+            let reports = west.reports(bucket).await;
             let parts = if bucket == BUCKET { 1 } else { 2 };
             reports.iter().filter(|it| it.complete_ms > Some(ended_ms)).count() == parts
         };

@@ -10,6 +10,8 @@ mod faults;
 mod guides;
 mod link;
 mod losses;
+mod outages;
+mod places;
 mod rivals;
 mod role;
 mod sites;

@@ -8,6 +8,9 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use keelhaul_client::{Client, Config, ErrorKind, Metadata, Tag};
 use keelhaul_lab::{Cluster, eventually, keelhaul, random_bytes};
+use keelhaul_model::mirror::{Place, Report};
+use keelhaul_model::object::MirrorPlace;
+use prost::Message;
 use rustix::process::{Pid, Signal, kill_process};
 
 /// The bucket that both sites have, with a feed.
@@ -77,6 +80,23 @@ impl Site {
 
     pub(crate) async fn names(&self) -> Vec<String> {
         self.contents(BUCKET).await.into_keys().collect()
+    }
+
+    pub(crate) async fn reports(&self, bucket: &str) -> Vec<Report> {
+        self.client.mirror_places(bucket).await.unwrap().iter().filter_map(Report::of).collect()
+    }
+
+    /// The first mirror's route and place.
+    pub(crate) async fn place(&self) -> (String, Place) {
+        let first = self.client.mirror_places(BUCKET).await.unwrap().remove(0);
+        (first.route, Place::decode(&first.content[..]).unwrap())
+    }
+
+    pub(crate) async fn set_place(&self, route: String, place: &Place) {
+        let (new, mut found) = (MirrorPlace { route, content: place.encode_to_vec() }, Vec::new());
+        while found != new.content {
+            found = self.client.save_mirror_place(BUCKET, new.clone(), found).await.unwrap();
+        }
     }
 
     pub(crate) async fn await_equal(&self, other: &Self) {

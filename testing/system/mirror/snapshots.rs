@@ -131,11 +131,11 @@ async fn o_110_a_mirror_that_wakes_does_not_save_its_lineage_over_a_later_one() 
     east.mirror_once(&west, "");
 
     east.cluster.kill_all();
-    let revision = async || west.client.bucket_settings(BUCKET).await.unwrap().revision;
-    let before = revision().await;
+    let saves = async || west.place().await.1.saves;
+    let before = saves().await;
     sleeper.signal(Signal::CONT);
     // It may give up on the source before it saves.
-    let saved = async { while revision().await == before {} };
+    let saved = async { while saves().await == before {} };
     _ = tokio::time::timeout(Duration::from_secs(5), saved).await;
     drop(sleeper);
 
@@ -145,24 +145,4 @@ async fn o_110_a_mirror_that_wakes_does_not_save_its_lineage_over_a_later_one() 
     await_empty_feed(&east).await;
     east.mirror_fails(&west, "--once", 1, "recovered or replaced");
     assert_eq!(west.contents(BUCKET).await["a"].0, 9);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_busy_mirror_leaves_time_for_a_change_of_settings() {
-    const SAVES: u64 = 12;
-    let [east, west] = Site::several([single, single]);
-    east.put("a", 1).await;
-    let _running = Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
-    west.await_equal(&east).await;
-    let revision = async || west.client.bucket_settings(BUCKET).await.unwrap().revision;
-    let began = std::time::Instant::now();
-    let before = revision().await;
-    eventually("it has saved its place many times", async || {
-        east.put("a", 2).await;
-        revision().await >= before + SAVES
-    })
-    .await;
-    // Each rest is at least 600 ms, and the regular saves come every 2 s besides.
-    let seconds = began.elapsed().as_secs_f64();
-    assert!(seconds / 0.6 + seconds / 2.0 + 2.0 >= SAVES as f64, "{SAVES} saves in {seconds} s");
 }

@@ -90,7 +90,7 @@ async fn park_a_waiting_get(_: &Rude, connection: &Connection) -> ClientStream {
 
 async fn park_a_watch(_: &Rude, connection: &Connection) -> ClientStream {
     let (bucket, prefix) = (BUCKET.into(), NAME.into());
-    let watch = Watch { bucket, prefix, from: None, wait_ms: u32::MAX };
+    let watch = Watch { bucket, prefix, wait_ms: u32::MAX, ..Watch::default() };
     connection.open(open(Operation::Watch(watch))).await.unwrap()
 }
 

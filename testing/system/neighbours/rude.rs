@@ -196,7 +196,7 @@ impl Rude {
             "watch" => Operation::Watch(Watch { bucket, from: Some(START), ..Watch::default() }),
             "waiting-watch" => {
                 let prefix = longest_name(2 * OBJECTS);
-                Operation::Watch(Watch { bucket, prefix, from: None, wait_ms: u32::MAX })
+                Operation::Watch(Watch { bucket, prefix, wait_ms: u32::MAX, ..Watch::default() })
             }
             "head" => Operation::Head(Head { bucket, name, ..Head::default() }),
             "delete" => {

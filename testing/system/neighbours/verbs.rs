@@ -84,6 +84,7 @@ async fn prepare(client: &Client, verb: &mut Operation) {
             (it.bucket, it.key) = (name, key);
         }
         Verb::ConfigureBucket(it) => it.bucket = bucket,
+        Verb::MirrorPlaces(it) => it.bucket = bucket,
         Verb::ReportRefusal(it) => it.bucket = bucket,
         Verb::ListBuckets(_) | Verb::ListUsage(_) => {}
         Verb::AdminStatus(_) | Verb::AdminView(_) | Verb::AdminPolicy(_) | Verb::AdminApply(_) => {}

@@ -10,6 +10,7 @@ use keelhaul_lab::one_minute::{eventually, eventually_some};
 use keelhaul_model::chunk::Owner;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::note::{HISTORY_KEY, Order, Phase};
+use keelhaul_model::object::MirrorPlace;
 use keelhaul_node::Role;
 use rustix::process::Signal;
 
@@ -526,8 +527,8 @@ async fn p4_b_no_leader_shows_a_version_before_its_note_and_each_shows_the_other
     eventually("it is read", async || has(&gateway, "name").await).await;
 }
 
-/// A shard whose bucket has an ACL, and another `document` that is committed and not confirmed.
-async fn with_unconfirmed(document: &str) -> (Shard, Catalog) {
+/// A shard whose bucket has an ACL, and another `document` or a place that is committed and not confirmed.
+async fn with_unconfirmed(document: Option<&str>) -> (Shard, Catalog) {
     let (shard, gateway) = with_catalog().await;
     let keeper = Catalog::new(Arc::new(shard.connect(Role::Keeper)), Default::default());
     gateway.buckets().create(BUCKET, new_key()).await.unwrap();
@@ -538,10 +539,21 @@ async fn with_unconfirmed(document: &str) -> (Shard, Catalog) {
     };
     save("s3:acl").await.unwrap();
     shard.storage[..2].iter().for_each(freeze);
-    let settings = async || keeper.buckets().settings(BUCKET).await;
-    let is_in = async || settings().await.is_ok_and(|it| it.documents.contains_key(document));
+    let place = MirrorPlace { route: "route".into(), content: b"content".into() };
+    let change = async {
+        match document {
+            Some(name) => save(name).await,
+            None => gateway.buckets().save_place(BUCKET, place, &[]).await.map(drop),
+        }
+    };
+    let is_in = async || match document {
+        Some(name) => {
+            keeper.buckets().settings(BUCKET).await.is_ok_and(|it| it.documents.contains_key(name))
+        }
+        None => keeper.buckets().places(BUCKET, "").await.is_ok_and(|it| !it.places.is_empty()),
+    };
     tokio::select! {
-        saved = save(document) => panic!("it is answered: {saved:?}"),
+        saved = change => panic!("it is answered: {saved:?}"),
         () = eventually("it commits", is_in) => {}
     }
     (shard, gateway)
@@ -549,20 +561,20 @@ async fn with_unconfirmed(document: &str) -> (Shard, Catalog) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p4_b_a_mirrors_unconfirmed_place_hides_no_other_setting() {
-    let (_shard, gateway) = with_unconfirmed("mirror-1:place").await;
-    let read = async || gateway.buckets().settings_without_places(BUCKET).await.ok();
+    let (_shard, gateway) = with_unconfirmed(None).await;
+    let read = async || gateway.buckets().settings(BUCKET).await.ok();
     let shown = eventually_some("the rest is read", read).await;
     assert_eq!(
         (shown.revision, Vec::from_iter(shown.documents.into_keys())),
-        (0, vec!["s3:acl".into()])
+        (1, vec!["s3:acl".into()])
     );
-    expect_wait(gateway.buckets().settings(BUCKET), "a rollback could undo the place").await;
+    expect_wait(gateway.buckets().places(BUCKET, ""), "a rollback could undo the place").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p4_b_a_read_without_places_shows_no_unconfirmed_setting() {
-    let (shard, gateway) = with_unconfirmed("s3:policy").await;
-    let read = || gateway.buckets().settings_without_places(BUCKET);
+async fn p4_b_a_read_shows_no_unconfirmed_setting() {
+    let (shard, gateway) = with_unconfirmed(Some("s3:policy")).await;
+    let read = || gateway.buckets().settings(BUCKET);
     expect_wait(read(), "a rollback could undo the policy").await;
     shard.storage[0].signal(Signal::CONT);
     let has_policy = async || read().await.is_ok_and(|it| it.documents.contains_key("s3:policy"));

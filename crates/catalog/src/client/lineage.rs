@@ -24,6 +24,17 @@ fn creation(history: &History) -> u64 {
     (1 + u64::from(crc32c(&history.key)) % 16_383) * (SHORT_ID + 1)
 }
 
+/// The shards that a lineage is renewed for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Shards {
+    /// Only the root.
+    Root,
+    /// Each that has keys.
+    All,
+    /// Those of them that can be reached. The others keep their earlier marks.
+    Reached,
+}
+
 /// The mark of each shard's last confirmed write. It begins as the root's [`Mark`] does.
 #[derive(Message)]
 struct Lineage {
@@ -58,15 +69,26 @@ impl Lineage {
 }
 
 impl Catalog {
-    /// The lineage of the root, or of every shard that has keys, and how it stands to an `earlier` one.
-    pub async fn lineage(&self, earlier: &[u8], of_every_shard: bool) -> Result<BucketStanding> {
+    /// The present lineage, and how it stands to an `earlier` one.
+    pub async fn lineage(&self, earlier: &[u8], of: Shards) -> Result<BucketStanding> {
         let earlier = Lineage::decode(earlier).map_err(|it| Error::Invalid(it.to_string()))?;
-        let (mut earlier, map) = (earlier.marks(), self.refresh_map().await?);
-        let owners = map.ranges.iter().map(|it| it.shard).filter(|_| of_every_shard);
+        let (mut earlier, root) = (earlier.marks(), &self.router.maps.root.shard);
+        let may_leave_out = of == Shards::Reached;
+        // With an old map, it may not know of every shard.
+        let partial = root.unless_unreached(may_leave_out, self.refresh_map()).await?.is_none();
+        let map = self.map().await;
+        let owners = map.ranges.iter().map(|it| it.shard).filter(|_| of != Shards::Root);
         let shards = BTreeSet::from_iter(owners.chain([ShardId(0)]));
-        let mut tips = stream::iter(shards).map(|it| self.tip_of(it)).buffered(SHARDS_AT_ONCE);
-        let (mut lineage, mut standing) = (Lineage::default(), BucketStanding::default());
-        while let Some((shard, history, confirmed)) = tips.try_next().await? {
+        let tips = stream::iter(shards).map(|it| self.tip_of(it, may_leave_out));
+        let mut tips = tips.buffered(SHARDS_AT_ONCE);
+        let mut lineage = Lineage::default();
+        let mut standing = BucketStanding { partial, ..BucketStanding::default() };
+        while let Some(tip) = tips.try_next().await? {
+            let Some((shard, history, confirmed)) = tip else {
+                standing.partial = true;
+                continue;
+            };
+            standing.reached.push(shard.0);
             // A leader that can confirm nothing has still begun its reign.
             let began = history.reigns.last().map_or(0, |it| it.after);
             let tip = history.tip(confirmed.unwrap_or(began));
@@ -85,21 +107,35 @@ impl Catalog {
             standing.went_back |= history.lacks(&mark, confirmed.unwrap_or(u64::MAX));
             standing.unproven |= own.is_none();
         }
-        standing.unproven |= !earlier.is_empty();
+        if standing.partial {
+            for (shard, mark) in earlier {
+                lineage.add(ShardId(shard as u32), mark, mark.reign_id & !SHORT_ID);
+            }
+        } else {
+            standing.unproven |= !earlier.is_empty();
+            standing.reached.clear();
+        }
         Ok(BucketStanding { lineage: lineage.encode_to_vec(), ..standing })
     }
 
     /// With the last write that its present reign has confirmed, if that is known.
-    async fn tip_of(&self, id: ShardId) -> Result<(ShardId, History, Option<u64>)> {
+    async fn tip_of(
+        &self,
+        id: ShardId,
+        may_leave_out: bool,
+    ) -> Result<Option<(ShardId, History, Option<u64>)>> {
         let retry = &mut self.router.retry();
         let routes = self.router.maps.routes(retry).await?;
         let gone = || Error::Unavailable(format!("shard {id} has just been removed"));
         let shard = routes.shard(id).ok_or_else(gone)?.with(Proof::None);
-        let [history] = shard.values([HISTORY_KEY.into()], retry).await?;
-        let history = History::decode(history.unwrap_or_default())
-            .map_err(|it| Error::Corrupt(it.to_string()))?;
-        let confirmed = shard.order(Order::default(), retry).await?.confirmed;
-        let confirmed = confirmed.filter(|it| history.tip(it.write) == *it).map(|it| it.write);
-        Ok((id, history, confirmed))
+        let tip = async {
+            let [history] = shard.values([HISTORY_KEY.into()], retry).await?;
+            let history = History::decode(history.unwrap_or_default())
+                .map_err(|it| Error::Corrupt(it.to_string()))?;
+            let confirmed = shard.order(Order::default(), retry).await?.confirmed;
+            let confirmed = confirmed.filter(|it| history.tip(it.write) == *it).map(|it| it.write);
+            Ok((id, history, confirmed))
+        };
+        shard.unless_unreached(may_leave_out, tip).await
     }
 }

@@ -21,13 +21,13 @@ impl Objects<'_> {
             let state = keys::bucket_state(&range.start, bucket.id);
             Query::keys([state, at.object(), at.marker(), at.tombstone()]).with_incidental(0)
         };
-        let (_, guard, answer) =
+        let (range, guard, answer) =
             buckets.router.read(Destination::At(at.as_bytes()), retry, query).await?;
         let values = &answer.values;
         if BucketState::shows_closed(&values[0])? {
             buckets.current_record(&bucket, retry).await?;
         }
-        Ok(match &values[1] {
+        let probed = match &values[1] {
             Some(record) => {
                 Probed { object: Some(Object::decode(record)?.info), ..Probed::default() }
             }
@@ -39,9 +39,12 @@ impl Objects<'_> {
                     object: None,
                     absent_since: last.wrapping_add(raised_by),
                     raised_by,
-                    saved: None,
+                    ..Probed::default()
                 }
             }
-        })
+        };
+        let map = self.0.map().await;
+        let owner = map.ranges.iter().rfind(|it| it.start <= range.start);
+        Ok(Probed { shard: owner.map_or(0, |it| it.shard.0), ..probed })
     }
 }

@@ -2,7 +2,6 @@
 
 use bytes::Bytes;
 use keelhaul_model::cluster::ExpiryRule;
-use keelhaul_model::mirror::Place;
 use keelhaul_model::object::BucketSettings;
 use prost::Message;
 
@@ -13,7 +12,7 @@ use crate::format::keys::{self, Space};
 use crate::format::records::Bucket;
 use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
-use crate::transport::{Proof, Query};
+use crate::transport::Proof;
 use crate::{Error, Result, format};
 
 impl Buckets<'_> {
@@ -34,15 +33,6 @@ impl Buckets<'_> {
     /// The bucket's documents, revoked URLs and lifecycle rules.
     pub async fn settings(self, bucket: BucketName<'_>) -> Result<BucketSettings> {
         Ok(self.read_settings(bucket, Proof::Usual, &mut self.router.retry()).await?.0)
-    }
-
-    /// The same, less what a mirror's save changes. It can so be read while such a save is unconfirmed.
-    pub async fn settings_without_places(self, bucket: BucketName<'_>) -> Result<BucketSettings> {
-        let keys = keys_of(bucket).into_iter().chain([change_marker(bucket)]);
-        let (query, retry) = (Query::keys(keys).with_incidental(1), &mut self.router.retry());
-        let mut values = self.router.maps.root.shard.read(query, retry).await?.values.into_iter();
-        let values = std::array::from_fn(|_| values.next().flatten());
-        self.decode_settings(bucket, &values).await.map(without_places)
     }
 
     /// Shows `visit` the name and the stored settings of each bucket that has ever had any.
@@ -75,10 +65,7 @@ impl Buckets<'_> {
             return Err(Error::ConditionFailed);
         }
         settings.revision += 1;
-        let mut writes = vec![Entry::new(Space::Settings.key(&name), Some(&settings))];
-        if without_places(settings.clone()) != without_places(current.clone()) {
-            writes.push(Entry::absent(change_marker(bucket)));
-        }
+        let writes = vec![Entry::new(Space::Settings.key(&name), Some(&settings))];
         let needs_room = settings.encoded_len()
             > BucketSettings { revision: settings.revision, ..current }.encoded_len();
         let swap = Swap { checks, writes, needs_room, ..Swap::default() };
@@ -205,15 +192,4 @@ impl Buckets<'_> {
 
 fn keys_of(bucket: BucketName<'_>) -> [Bytes; 2] {
     [Space::Bucket, Space::Settings].map(|space| space.key(&bucket.tuple()))
-}
-
-/// A key that never has a value. Every change of more than a mirror's place deletes it, so a read of it
-/// waits until that change is confirmed (P4.b). Whatever else writes settings writes the bucket's record too.
-fn change_marker(bucket: BucketName<'_>) -> Bytes {
-    Space::Settings.suffixed(&bucket.tuple(), b"changed")
-}
-
-fn without_places(mut settings: BucketSettings) -> BucketSettings {
-    settings.documents.retain(|name, _| !name.starts_with(Place::PREFIX));
-    BucketSettings { revision: 0, calls: Vec::new(), ..settings }
 }

@@ -2,17 +2,19 @@
 
 pub(crate) mod retry;
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_model::note::{Order, Standing};
 use keelhaul_model::{Epoch, now_ms};
 use prost::Message;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::format::commands::{Action, Command, Swap};
 use crate::format::replies::Reply;
 use crate::shard::retry::Retry;
+use crate::timers::SUSPECT_AFTER;
 use crate::transport::{Answer, AttemptContext, Fault, Proof, Query, ShardClient};
 use crate::{Error, Result, format};
 
@@ -39,6 +41,24 @@ impl Shard {
             proof: self.1,
             deadline: slow.unwrap_or(retry.deadline),
             ..retry.attempt()
+        }
+    }
+
+    /// What `call` gives. If the shard `may_be_left_out`, that is nothing once this process has no way to
+    /// its leader. The call always has a moment in which to find one.
+    pub(crate) async fn unless_unreached<T>(
+        &self,
+        may_be_left_out: bool,
+        call: impl Future<Output = Result<T>>,
+    ) -> Result<Option<T>> {
+        let mut call = pin!(call);
+        loop {
+            match timeout(SUSPECT_AFTER, &mut call).await {
+                Ok(Err(Error::Unavailable(_))) if may_be_left_out => return Ok(None),
+                Ok(ended) => return ended.map(Some),
+                Err(_) if may_be_left_out && !self.0.reaches_leader() => return Ok(None),
+                Err(_) => {}
+            }
         }
     }
 

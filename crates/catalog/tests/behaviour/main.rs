@@ -18,6 +18,7 @@ mod moves;
 mod multipart;
 mod old_sources;
 mod overload;
+mod places;
 mod receipts;
 mod restores;
 mod revocations;

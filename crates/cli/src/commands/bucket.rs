@@ -76,7 +76,7 @@ pub(crate) async fn run(Args { command, cluster }: Args) -> anyhow::Result<()> {
 async fn show(client: &Client, bucket: &str, json: bool) -> anyhow::Result<()> {
     let settings = client.bucket_settings(bucket).await?;
     let versioning = settings.versioning.unwrap_or_default();
-    let mirrors = Report::all_in(&settings);
+    let mirrors = Vec::from_iter(client.mirror_places(bucket).await?.iter().filter_map(Report::of));
     let (feed, log_to, pending) =
         (settings.feed, settings.log_to.as_ref().map(place), pending(&settings));
     let (keep_old, locked) = (KeepOld::from(&versioning).to_string(), versioning.locked);

@@ -53,6 +53,7 @@ impl Kind {
             Operation::CreateBucket(_)
             | Operation::DeleteBucket(_)
             | Operation::ConfigureBucket(_)
+            | Operation::MirrorPlaces(_)
             | Operation::ListUsage(_)
             | Operation::ReportRefusal(_)
             | Operation::ListBuckets(_) => Self::Bucket,

@@ -60,7 +60,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, dates::SkipDates),
         run(keeper, usage::Census),
         run(keeper, usage::Quotas),
-        run(keeper, mirrors::Mirrors),
+        run(keeper, mirrors::Mirrors::default()),
         run(keeper, settings::FinishSettings::default()),
         run(keeper, collect::TrimFeeds),
         run(keeper, expiry::Expiry::default()),

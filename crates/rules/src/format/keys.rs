@@ -125,6 +125,8 @@ pub enum Space {
     BucketNames = b'N',
     /// By tenant and name: a bucket's settings.
     Settings = b'S',
+    /// By tenant, name and route: how far a mirror into the bucket has got.
+    Place = b'P',
     /// By tenant, name and the digest of the idempotency key.
     BucketReceipt = b'R',
     /// By tenant and a number: see [`refusal`].

@@ -9,10 +9,11 @@ use keelhaul_model::limits::{MAX_BUCKET_NAMES, SETTINGS_LEASE};
 use keelhaul_model::object::BucketSettings;
 
 use super::view::View;
+use crate::context::Effect;
 use crate::format::commands::{
     BeginBucketDelete, BucketRequest, DecideBucketDelete, NoteRefusal, SetVersioning, WriteKey,
 };
-use crate::format::keys::{self, LAST_BUCKET_ID, Space};
+use crate::format::keys::{self, KeySpan, LAST_BUCKET_ID, Space};
 use crate::format::records::{Bucket, BucketState, Counter, DELETE_BUCKET, Outcome, Receipt};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
@@ -138,6 +139,8 @@ pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) ->
     let (revision, revoked_urls) = (old.revision.saturating_add(1), old.revoked_urls);
     let settings = BucketSettings { revision, revoked_urls, ..BucketSettings::default() };
     view.put(Space::Settings.key(&name), &settings);
+    let KeySpan { start, end } = KeySpan::of_prefix(Space::Place.key(&name));
+    view.effects.push(Effect::DeleteSpan(start, end));
     let generation = marked.generation.saturating_add(1);
     view.put(Space::FormerBucket.key(&name), &Bucket { generation, unpublished_ms, ..unmarked });
     Ok(Reply::DONE)

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use keelhaul_model::BucketId;
-use keelhaul_model::object::{BucketSettings, Versioning};
+use keelhaul_model::mirror::{take_places, withdraw_claim};
+use keelhaul_model::object::{BucketSettings, MirrorPlace, Versioning};
 
 use super::file::Row;
 use super::restrictions::{narrow, stricter};
@@ -20,6 +21,8 @@ pub(super) struct Buckets {
     /// Those that have been deleted. Their receipts outlive them.
     former: BTreeMap<Bytes, Bucket>,
     settings: BTreeMap<Bytes, BucketSettings>,
+    /// By name and route.
+    places: BTreeMap<Bytes, MirrorPlace>,
     /// The names that stood for two buckets while the backup ran, so that it may have objects of both.
     remade: Vec<Bytes>,
     /// What every range is to know.
@@ -28,7 +31,8 @@ pub(super) struct Buckets {
 
 impl Buckets {
     /// The spaces of the root that [`rows`](Self::rows) fills, in the order in which they must be observed.
-    pub(super) const SPACES: [Space; 3] = [Space::Bucket, Space::FormerBucket, Space::Settings];
+    pub(super) const SPACES: [Space; 4] =
+        [Space::Bucket, Space::FormerBucket, Space::Settings, Space::Place];
 
     /// Takes note of a backup's next row.
     pub(super) fn observe(&mut self, key: &Bytes, value: &Bytes) -> Result<()> {
@@ -45,10 +49,14 @@ impl Buckets {
             self.former.insert(name, bucket);
             self.states.insert(id, BucketState { closings, has_feed, ..BucketState::default() });
         } else if key[0] == Space::Settings as u8 {
-            let settings: BucketSettings = decode(value)?;
+            let mut settings: BucketSettings = decode(value)?;
+            take_places(&mut settings).into_iter().for_each(|it| self.add_place(&name, it));
             let id = self.current.get(&name).map(|it| it.id);
             self.offer(id, settings.revision, settings.pending_versioning.or(settings.versioning));
             self.settings.insert(name, settings);
+        } else if key[0] == Space::Place as u8 {
+            let place: MirrorPlace = decode(value)?;
+            self.add_place(&name[..name.len().saturating_sub(place.route.len())], place);
         } else if key[0] == Space::BucketState as u8 {
             // A salvage has these, since the root may have lost a lock that a range still has.
             let BucketState { revision, versioning, .. } = decode(value)?;
@@ -56,6 +64,12 @@ impl Buckets {
             self.offer(id, revision, versioning);
         }
         Ok(())
+    }
+
+    fn add_place(&mut self, name: &[u8], place: MirrorPlace) {
+        if self.current.contains_key(name) {
+            self.places.insert([name, place.route.as_bytes()].concat().into(), place);
+        }
     }
 
     fn offer(&mut self, id: Option<BucketId>, revision: u64, versioning: Option<Versioning>) {
@@ -88,9 +102,7 @@ impl Buckets {
 
     /// Tells each mirror's place that the cluster's `origin` has ended.
     pub(super) fn withdraw_claims(&mut self, origin: u64) {
-        self.settings
-            .values_mut()
-            .for_each(|it| keelhaul_model::mirror::withdraw_claims(it, origin));
+        self.places.values_mut().for_each(|it| withdraw_claim(it, origin));
     }
 
     pub(super) fn make_private(&mut self) {
@@ -111,7 +123,8 @@ impl Buckets {
         let settings = settings
             .into_iter()
             .map(|(name, it)| row(Space::Settings, &name, encode(&self.settle(&name, it))));
-        current.chain(former).chain(settings).collect()
+        let places = self.places.iter().map(|it| row(Space::Place, it.0, encode(it.1)));
+        current.chain(former).chain(settings).chain(places).collect()
     }
 
     fn settle(&self, name: &Bytes, mut settings: BucketSettings) -> BucketSettings {

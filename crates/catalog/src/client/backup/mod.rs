@@ -79,6 +79,7 @@ pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, Bac
         Ok(writer.add(Row { key, value: format::encode(&settings), age_ms: 0 })?)
     })
     .await?;
+    copy_space(router, Space::Place, &mut writer).await?;
     // Last, so that it has every group that a record names.
     let mut map = ClusterMap::clone(&*router.maps.refresh().await?);
     map.keeper.restored = Some(Restored { backup_ms, audited: false });

@@ -314,7 +314,7 @@ fn after_restore(
         Ok(Some(format::encode(&Bucket { deleter: None, generation: 0, refused_ms: None, ..old })))
     } else if key[0] == Space::FormerBucket as u8 {
         Ok(Some(format::encode(&Bucket { refused_ms: None, ..format::decode(value)? })))
-    } else if key[0] == Space::Settings as u8 || key[0] == Space::Shared as u8 {
+    } else if [Space::Settings, Space::Place, Space::Shared].iter().any(|it| key[0] == *it as u8) {
         Ok(Some(value.clone()))
     } else {
         Ok(None)

@@ -17,6 +17,7 @@ use futures::future::{select_all, try_join_all};
 use keelhaul_model::limits::{MAX_CURSOR_BYTES, MAX_NAME_BYTES};
 use keelhaul_model::object::watch::From;
 use keelhaul_model::object::{Change, ChangePage};
+use tokio::time::{Instant, sleep_until};
 
 use self::cursor::{Cursor, Scope, entry_id, range_id};
 use super::buckets::Known;
@@ -32,6 +33,9 @@ use crate::{BucketName, Catalog, Error, Result, Waiter, format};
 const PAGE_ENTRIES: usize = 512;
 /// The most that one more change can add to a page, with the cursor that then ends the page.
 const LAST_CHANGE_BYTES: usize = MAX_NAME_BYTES + 2 * MAX_CURSOR_BYTES + 64;
+
+/// How soon a reader that waits tries a log again which it has left out.
+const LEFT_OUT_FOR: Duration = Duration::from_secs(1);
 
 /// The catalog's feeds. Get it from [`Catalog::feeds`].
 #[derive(Clone, Copy)]
@@ -60,8 +64,17 @@ impl Feeds<'_> {
         };
         let (partitions, logs) = (routes.partitions, Vec::new());
         let is_at_start = from == Some(&From::Start(true));
-        let mut reader =
-            FeedReader { catalog, bucket, prefix, partitions, scope, cursor, is_at_start, logs };
+        let mut reader = FeedReader {
+            catalog,
+            bucket,
+            prefix,
+            partitions,
+            scope,
+            cursor,
+            is_at_start,
+            logs,
+            may_leave_out: false,
+        };
         reader.follow_map(retry).await?;
         if !is_at_start && !matches!(from, Some(From::Cursor(_))) {
             for Fetched { index, state, .. } in reader.fetch(0, 0, retry).await? {
@@ -89,13 +102,25 @@ pub struct FeedReader {
     /// Its first page is to begin with whatever is oldest then.
     is_at_start: bool,
     logs: Vec<Log>,
+    /// Its pages may go without the shards that cannot be reached.
+    pub may_leave_out: bool,
 }
 
 /// The part of a feed that one range has.
 struct Log {
     range: Arc<Range>,
     may_have_more: bool,
+    /// Its shard could not be reached, and is next tried then.
+    left_out_until: Option<Instant>,
     waiter: Waiter,
+}
+
+/// How one read of a log ended.
+enum Read {
+    Fetched(Fetched),
+    LeftOut(usize),
+    /// Its range has been moved or split.
+    Moved,
 }
 
 /// What one read of a log found.
@@ -148,7 +173,8 @@ impl FeedReader {
             self.logs[index].may_have_more = self.cursor.numbers[index] < state.feed_end;
         }
         let more = self.logs.iter().any(|log| log.may_have_more);
-        Ok(ChangePage { changes, cursor: self.cursor_text()?, more })
+        let partial = self.logs.iter().any(|log| log.left_out_until.is_some());
+        Ok(ChangePage { changes, cursor: self.cursor_text()?, more, partial })
     }
 
     /// The entries that follow the cursor, unless the logs have not kept them or have another past.
@@ -205,7 +231,12 @@ impl FeedReader {
             let ranges = maps.routes(retry).await?.ranges.clone();
             if let Some(cursor) = self.cursor.among(ranges.iter().map(|it| range_id(it)).collect())
             {
-                let log = |range| Log { range, may_have_more: true, waiter: Waiter::default() };
+                let log = |range| Log {
+                    range,
+                    may_have_more: true,
+                    left_out_until: None,
+                    waiter: Waiter::default(),
+                };
                 (self.cursor, self.logs) = (cursor, ranges.into_iter().map(log).collect());
                 return Ok(());
             }
@@ -221,19 +252,38 @@ impl FeedReader {
         bytes: usize,
         retry: &mut Retry,
     ) -> Result<Vec<Fetched>> {
-        let fetched = loop {
+        let reads = loop {
             let due =
                 Vec::from_iter((0..self.logs.len()).filter(|&it| self.logs[it].may_have_more));
             let limits = [entries, bytes].map(|it| it.div_ceil(due.len().max(1)) as u32);
-            let reads =
-                due.into_iter().map(|it| self.fetch_log(it, limits, Retry::new(retry.attempt())));
-            match try_join_all(reads).await?.into_iter().collect::<Option<Vec<_>>>() {
-                Some(fetched) => break fetched,
-                None => self.follow_map(retry).await?,
+            let read = async |index| {
+                let read = self.fetch_log(index, limits, Retry::new(retry.attempt()));
+                let shard = &self.logs[index].range.shard;
+                match shard.unless_unreached(self.may_leave_out, read).await? {
+                    Some(fetched) => Result::<_>::Ok(fetched.map_or(Read::Moved, Read::Fetched)),
+                    None => Ok(Read::LeftOut(index)),
+                }
+            };
+            let reads = try_join_all(due.into_iter().map(read)).await?;
+            if !reads.iter().any(|it| matches!(it, Read::Moved)) {
+                break reads;
             }
+            self.follow_map(retry).await?;
         };
+        let mut fetched = Vec::new();
+        for read in reads {
+            match read {
+                Read::Fetched(found) => fetched.push(found),
+                Read::LeftOut(index) => {
+                    let (log, until) = (&mut self.logs[index], Instant::now() + LEFT_OUT_FOR);
+                    (log.may_have_more, log.left_out_until) = (false, Some(until));
+                }
+                Read::Moved => {}
+            }
+        }
         for Fetched { index, .. } in &fetched {
-            let Log { range, waiter, .. } = &mut self.logs[*index];
+            let Log { range, waiter, left_out_until, .. } = &mut self.logs[*index];
+            *left_out_until = None;
             waiter.follow(range, keys::bucket_state(&range.start, self.bucket.id));
         }
 
@@ -284,7 +334,10 @@ impl FeedReader {
 impl Log {
     async fn changed(&mut self) -> Result<()> {
         if !self.may_have_more {
-            self.waiter.changed().await?;
+            match self.left_out_until {
+                Some(time) => sleep_until(time).await,
+                None => self.waiter.changed().await?,
+            }
             self.may_have_more = true;
         }
         Ok(())
