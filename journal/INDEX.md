@@ -801,6 +801,7 @@
 - [The runs behind the published figures](runs/published-figures.md).
 - [The farm on hundreds of machines](runs/scale.md).
 - [Benchmarks of small operations](runs/small-operations.md).
+- [Failures that were seen once or twice, and never traced](runs/untraced-sightings.md).
 
 ### Testing and measuring
 

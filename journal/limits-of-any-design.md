@@ -1,7 +1,7 @@
 # Known issues that no design can remove became limits
 
 The README listed 27 known issues, and mixed bugs that could be fixed with things that cannot be otherwise.
-It now lists only the first kind. Each of the second is stated once, among [the limits](../docs/guide/limits.md#open-bugs-that-are-hard-to-mend),
+It now lists only the first kind. Each of the second is stated once, among [the limits](../docs/guide/limits.md#what-no-design-can-prevent),
 and keeps its test.
 
 **Status:** in force. The arguments are by reasoning, and the tests show only that each case occurs.
