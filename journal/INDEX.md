@@ -33,6 +33,7 @@
 - [A stalled HTTP client costs the S3 front little, and holds back no other](stalled-http-clients.md). 520 stalled puts had blocked an access key.
 - [`sync` compares checksums, and not times](sync-checksums.md). Times would be faster, but can miss an edit for ever.
 - [A downloaded file is synced before it is renamed into place](syncing-downloads.md). A power cut could leave an empty file.
+- [A ticket for each call of AWS's SDK for C++](tickets.md). A resend and a forked process send the same bytes, until the front speaks first.
 
 ### Failure, repair and collection
 
@@ -288,7 +289,7 @@
 - [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
 - [A forked pyarrow job's move was given another job's copy, and lost its file](bugs/forked-job-gets-another-jobs-copy.md).
-- [Forked pyarrow jobs got 500 with no fault (open behind a proxy)](bugs/forked-jobs-of-the-sdk-for-cpp-get-500.md).
+- [Forked pyarrow jobs got 500 with no fault](bugs/forked-jobs-of-the-sdk-for-cpp-get-500.md).
 - [A forked worker's S3 write was answered from another's receipt](bugs/forked-workers-share-invocation-ids.md).
 - [The front asked for memory after a write, and one key could hold every connection](bugs/front-asks-for-more-after-admission.md).
 - [A front's gauge showed more connections than its limit](bugs/front-counts-a-connection-too-many.md).

@@ -147,7 +147,10 @@ def stalled_public_downloads():
     farm = Cluster("--s3", "--gateways=1", "--gateway-memory=64MiB")
     record = Record(farm)
     s3 = record.s3.client
-    s3.create_bucket(Bucket="public", ACL="public-read")
+    s3.create_bucket(Bucket="public")
+    policy = """{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
+        "Resource": "arn:aws:s3:::public/*"}}"""
+    s3.put_bucket_policy(Bucket="public", Policy=policy)
     s3.put_object(Bucket="public", Key="film", Body=bytes(30_000_000))
     front, idle = farm.nodes()["s3-0"]["address"], farm.resident_mib("s3-0")
     count = 1000

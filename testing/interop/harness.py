@@ -227,6 +227,18 @@ class Case(unittest.TestCase):
         page = self.s3.list_objects_v2(Bucket=self.bucket, Prefix=prefix)
         return [it["Key"] for it in page.get("Contents", [])]
 
+    def open_policy(self, bucket: str = "") -> str:
+        """The policy that lets anyone read every object."""
+        statement = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject"}
+        resource = {"Resource": f"arn:aws:s3:::{bucket or self.bucket}/*"}
+        return json.dumps({"Statement": [statement | resource]})
+
+    def open_bucket(self, s3=None):
+        (s3 or self.s3).put_bucket_policy(Bucket=self.bucket, Policy=self.open_policy())
+
+    def is_open(self) -> bool:
+        return self.s3.get_bucket_policy_status(Bucket=self.bucket)["PolicyStatus"]["IsPublic"]
+
     def front_with_grants(self, *grants: str) -> Front:
         """Another front, with `key-0` for the first grant, and so on."""
         entries = [key_entry(f"key-{n}", "--grant", grant) for n, grant in enumerate(grants)]

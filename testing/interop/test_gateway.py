@@ -66,7 +66,7 @@ class OwnGateway(RawCase):
     def test_a_mirror_that_cannot_save_its_place_holds_up_no_public_read(self):
         self.up()
         self.assertEqual(self.signed("PUT", "/a", b"A")[0], 200)
-        self.front.client().put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.open_bucket(self.front.client())
         config, bucket = self.home / "client.toml", f"kh://{self.bucket}"
         source = ["--config", cluster() / "client.toml"]
         run("keelhaul", "bucket", "set", bucket, "--feed", *source)

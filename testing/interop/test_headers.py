@@ -160,7 +160,7 @@ class Metadata(HeaderCase):
 
 class Addresses(HeaderCase):
     def test_a_get_ignores_a_parameter_that_is_no_sub_resource(self):
-        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.open_bucket()
         url = f"{self.front.endpoint}/{self.bucket}/a?"
         for query in ["1700000000", "v=", "nocache", "v=1&v=2", "from=%E9"]:
             self.assertEqual(fetch("GET", url + query), (200, b"old"), query)
@@ -169,7 +169,7 @@ class Addresses(HeaderCase):
             self.assert_error(self.signed("GET", target), 501, "NotImplemented")
 
     def test_a_host_names_its_bucket_in_any_case(self):
-        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.open_bucket()
         for host in [f"{self.bucket}.LocalHost:80".upper(), f"{self.bucket}.localhost."]:
             answer = fetch("GET", f"{self.front.endpoint}/a", None, {"Host": host})
             self.assertEqual(answer, (200, b"old"))

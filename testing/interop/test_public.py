@@ -38,19 +38,30 @@ class Public(PublicCase):
         self.s3.delete_bucket_policy(Bucket=self.bucket)
         self.assertEqual([fetch("GET", url)[0] for url in urls], [403, 403])
 
-    def test_an_acl_opens_a_whole_bucket_to_reads_and_not_to_lists(self):
+    def test_a_buckets_acl_opens_nothing(self):
+        self.put("contract", ACL="private")
+        acl = self.s3.get_bucket_acl(Bucket=self.bucket)
+        anyone = {"Type": "Group", "URI": "http://acs.amazonaws.com/groups/global/AllUsers"}
+        grants = [*acl["Grants"], {"Grantee": anyone, "Permission": "READ"}]
+        listed = {"AccessControlPolicy": {"Owner": acl["Owner"], "Grants": grants}}
+        for asked in {"ACL": "public-read"}, listed:
+            with self.refused(501, "NotImplemented"):
+                self.s3.put_bucket_acl(Bucket=self.bucket, **asked)
+        with self.refused(501, "NotImplemented"):
+            self.s3.create_bucket(Bucket=f"{self.bucket}-public", ACL="public-read")
+        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="private")
+        self.assertEqual([self.status("/contract"), self.status("")], [403, 403])
+
+    def test_an_objects_acl_is_what_the_policy_makes_it(self):
         with self.refused(400, "AccessControlListNotSupported"):
             self.put("new", ACL="public-read")
-        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.open_bucket()
         self.put("new", ACL="public-read")
         self.assertEqual([self.status("/secret"), self.status("")], [200, 403])
-        acl = self.s3.get_bucket_acl(Bucket=self.bucket)
+        acl = self.s3.get_object_acl(**self.at("secret"))
         self.assertEqual([it["Permission"] for it in acl["Grants"]], ["FULL_CONTROL", "READ"])
         with self.refused(400, "AccessControlListNotSupported"):
             self.s3.put_object_acl(**self.at("secret"), ACL="private")
-        private = {"Owner": acl["Owner"], "Grants": acl["Grants"][:1]}
-        self.s3.put_bucket_acl(Bucket=self.bucket, AccessControlPolicy=private)
-        self.assertEqual(self.status("/secret"), 403)
 
     def test_a_write_that_asks_to_be_private_is_refused_where_it_would_be_public(self):
         def assert_refused(name: str, acl: str):
@@ -72,9 +83,6 @@ class Public(PublicCase):
         assert_refused("hls/master", "private")
         self.put("hls/shown", ACL="bucket-owner-full-control")
         self.put("hidden", ACL="private")
-        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
-        for acl in ["private", "bucket-owner-read", "bucket-owner-full-control"]:
-            assert_refused("master", acl)
 
     def test_p3_a_a_private_write_is_replayed_after_its_bucket_is_published(self):
         def write_all(key: str) -> list:
@@ -85,12 +93,12 @@ class Public(PublicCase):
         first = write_all("first")
         self.assertEqual([status for status, _ in first], [200, 200])
         self.put("a", b"later")
-        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.open_bucket()
         self.assertEqual(write_all("first"), first)
         # The beginning of an upload does not share its key's result with a put.
         reused = {"Idempotency-Key": "first", "x-amz-acl": "private"}
         for status, xml in [*write_all("second"), self.signed("POST", "/a?uploads", b"", reused)]:
-            self.assertEqual((status, b"none can be private" in xml), (500, True))
+            self.assertEqual((status, b"cannot be private" in xml), (500, True))
         self.assert_holds("a", b"later")
 
     def test_an_acl_that_narrows_its_owners_rights_is_refused(self):
@@ -166,8 +174,6 @@ class Attacks(PublicCase):
             with self.refused(403, "AccessDenied"):
                 self.publish(s3=s3)
             with self.refused(403, "AccessDenied"):
-                s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
-            with self.refused(403, "AccessDenied"):
                 s3.put_bucket_lifecycle_configuration(
                     Bucket=self.bucket, LifecycleConfiguration={"Rules": [rule]}
                 )
@@ -179,7 +185,7 @@ class Attacks(PublicCase):
         front = Front("--keys", self.folder / "keys.toml")
         self.addCleanup(front.stop)
         guest = front.client(("guest", "secret"))
-        guest.create_bucket(Bucket=self.bucket, ACL="public-read")
+        guest.create_bucket(Bucket=self.bucket)
         self.publish(s3=guest)
         options = ["--prefix", "--keys=keys.toml", "--endpoint", front.endpoint]
         url = self.tool("keelhaul", "presign", f"kh://{self.bucket}", *options).strip()

@@ -154,7 +154,7 @@ class Refusals(RawCase):
 
     def test_p2_a_bucket_that_could_not_be_published_is_not_made(self):
         maker = self.front_with_grants("manage,write:*").client(("key-0", "secret"))
-        with self.refused(403, "AccessDenied"):
+        with self.refused(501, "NotImplemented"):
             maker.create_bucket(Bucket=f"{self.bucket}-public", ACL="public-read")
         with self.refused(404, "NoSuchBucket"):
             self.s3.list_objects_v2(Bucket=f"{self.bucket}-public")

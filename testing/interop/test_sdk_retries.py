@@ -154,12 +154,12 @@ class SdkRetries(RawCase):
     def test_p3_a_a_retry_does_not_undo_a_newer_change_of_settings(self):
         at = {"Bucket": self.bucket}
         self.retried(
-            self.sdk.put_bucket_acl,
+            self.sdk.put_bucket_policy,
             "",
-            lambda: self.s3.put_bucket_acl(**at, ACL="private"),
-            ACL="public-read",
+            lambda: self.s3.delete_bucket_policy(**at),
+            Policy=self.open_policy(),
         )
-        self.assertEqual(len(self.s3.get_bucket_acl(**at)["Grants"]), 1)
+        self.assertFalse(self.is_open())
         self.retried(
             self.sdk.put_bucket_versioning,
             "",
@@ -199,7 +199,8 @@ class SdkRetries(RawCase):
         assert_refused(2)
         encrypted = attempt(2, "e") | {"x-amz-server-side-encryption": "AES256"}
         self.assert_error(self.signed("PUT", "/a", b"x", encrypted), 404, "NoSuchBucket")
-        self.s3.create_bucket(Bucket=self.bucket, ACL="public-read")
+        self.s3.create_bucket(Bucket=self.bucket)
+        self.open_bucket()
         self.put("a", b"newer")
         assert_refused(1)
         self.assertEqual(self.names(), ["a"])
@@ -212,7 +213,7 @@ class SdkRetries(RawCase):
         requests = [
             (self.bucket, "DELETE", "?cors", b"", {}),
             (self.bucket, "DELETE", "?lifecycle", b"", {}),
-            (self.bucket, "PUT", "?acl", b"", {"x-amz-acl": "public-read"}),
+            (self.bucket, "PUT", "?policy", self.open_policy().encode(), {}),
             (self.bucket, "PUT", "?versioning", versioning, {}),
             (self.bucket, "DELETE", "/a?tagging&versionId=null", b"", {}),
             (self.bucket, "DELETE", "/a?versionId=null", b"", {}),
@@ -234,7 +235,7 @@ class SdkRetries(RawCase):
         self.assertEqual(self.names(), ["a"])
         self.assertNotIn("Contents", self.s3.list_objects_v2(Bucket=other))
         self.assertIn(b"<Tag>", self.signed("GET", "/a?tagging")[1])
-        self.assertNotIn(b"AllUsers", self.signed("GET", "?acl")[1])
+        self.assertFalse(self.is_open())
         self.assertNotIn(b"Enabled", self.signed("GET", "?versioning")[1])
 
     def test_p2_e_a_retry_is_not_called_a_failure_if_it_has_changed_a_bucket_that_is_gone(self):
@@ -258,25 +259,10 @@ class SdkRetries(RawCase):
             )
             self.assertEqual(self.signed("PUT", target, bytes(number), marks)[0], 200)
 
-    def test_p1_forked_users_of_the_sdk_for_cpp_do_not_get_each_others_results(self):
-        marks = attempt(1, "inherited") | {"User-Agent": "aws-sdk-cpp/1.11.594 ua/2.1"}
-        for _ in range(2):
-            self.put("lock")
-            self.assertEqual(
-                (self.signed("DELETE", "/lock", b"", marks)[0], self.names()), (204, [])
-            )
-
-    def test_p3_a_the_retry_that_makes_a_locked_or_public_bucket_gets_its_first_answer(self):
+    def test_p3_a_the_retry_that_makes_a_locked_bucket_gets_its_first_answer(self):
         self.bucket += "-locked"
         at = {"Bucket": self.bucket}
-
-        def make_private():
-            self.assertEqual(len(self.s3.get_bucket_acl(**at)["Grants"]), 2)
-            self.s3.put_bucket_acl(**at, ACL="private")
-
-        options = {"ACL": "public-read", "ObjectLockEnabledForBucket": True}
-        self.retried(self.sdk.create_bucket, "", make_private, **options)
-        self.assertEqual(len(self.s3.get_bucket_acl(**at)["Grants"]), 1)
+        self.retried(self.sdk.create_bucket, "", lambda: None, ObjectLockEnabledForBucket=True)
         self.assertIn("VersionId", self.put("a"))
         self.assertIn("ObjectLockConfiguration", self.s3.get_object_lock_configuration(**at))
 

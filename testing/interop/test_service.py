@@ -79,8 +79,8 @@ class Service(RawCase):
         self.tool("aws", "s3", "mb", "s3://videos", env=environment)
         url = run("keelhaul", "presign", "--prefix", "--method=PUT", "kh://videos", env=environment)
         self.assertEqual(fetch("PUT", url.strip() + "a", b"x")[0], 200)
-        acl = ["put-bucket-acl", "--bucket=videos", "--acl=public-read"]
-        self.tool("aws", "s3api", *acl, env=environment)
+        publish = ["put-bucket-policy", "--bucket=videos", "--policy", self.open_policy("videos")]
+        self.tool("aws", "s3api", *publish, env=environment)
 
         status = json.loads(run("keelhaul", "cluster", "status", folder, "--json"))
         self.assertNotIn("s3", {node["role"] for node in status["nodes"]})

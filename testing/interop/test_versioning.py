@@ -186,7 +186,7 @@ class Versioning(VersionedCase):
 
     def test_no_stranger_url_or_mere_writer_reaches_old_versions(self):
         self.set_versioning()
-        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.open_bucket()
         old = self.put("a", b"withdrawn")["VersionId"]
         self.put("a", b"public")
         presign = ["keelhaul", "presign", f"kh://{self.bucket}/", "--prefix", "--method=GET,DELETE"]

@@ -50,14 +50,14 @@ class Withdrawals(PrefixCase):
     def test_a_delayed_public_read_gets_nothing_that_was_never_public(self):
         owner, relay = self.s3, self.enterContext(Relay())
         self.put("a", b"public")
-        owner.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.open_bucket(owner)
         self.use_front("--config", relay.config())
         url = f"{self.front.endpoint}/{self.bucket}/a"
         self.assertEqual(fetch("GET", url), (200, b"public"))
         relay.flowing.clear()
         asked = [("GET", ""), ("HEAD", ""), ("GET", "Range: bytes=99-\r\n")]
         strangers = [self.start(url, *it) for it in asked]
-        owner.put_bucket_acl(Bucket=self.bucket, ACL="private")
+        owner.delete_bucket_policy(Bucket=self.bucket)
         owner.put_object(**self.at("a"), Body=b"private")
         relay.flowing.set()
         self.assertEqual({it.recv(12) for it in strangers}, {b"HTTP/1.1 403"})
@@ -66,15 +66,16 @@ class Withdrawals(PrefixCase):
         owner, relay = self.s3, self.enterContext(Relay())
         self.use_front("--config", relay.config())
         relay.flowing.clear()
-        headers = {"x-amz-acl": "public-read", "Content-Length": "0"}
-        abandoned = self.start_signed("PUT", "?acl", headers)
-        owner.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        policy = self.open_policy().encode()
+        abandoned = self.start_signed("PUT", "?policy", {"Content-Length": str(len(policy))})
+        abandoned.sendall(policy)
+        self.open_bucket(owner)
         abandoned.shutdown(socket.SHUT_WR)
-        owner.put_bucket_acl(Bucket=self.bucket, ACL="private")
+        owner.delete_bucket_policy(Bucket=self.bucket)
         select.select([abandoned], [], [], 10)
         relay.flowing.set()
         abandoned.recv(12)
-        self.assertEqual(len(self.s3.get_bucket_acl(Bucket=self.bucket)["Grants"]), 1)
+        self.assertFalse(self.is_open())
 
     def test_a_multi_delete_by_a_key_whose_token_has_ended_is_refused_whole(self):
         ended = key_entry("ended", "--grant=all:*", "--lifetime=0s")
@@ -112,7 +113,7 @@ class Withdrawals(PrefixCase):
         self.assertEqual((answer.status, answer.headers["x-amz-delete-marker"]), (404, None))
 
     def test_a_capability_is_never_taken_for_a_name(self):
-        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.open_bucket()
         self.put("_/a/b", b"x")
         url, host = self.prefix_url(""), {"Host": f"{self.bucket}.localhost"}
         status, xml = fetch("GET", url + "a", None, host)
@@ -129,7 +130,7 @@ class Withdrawals(PrefixCase):
         self.s3.delete_object(**self.at("a"))
         self.assertEqual(self.signed("DELETE", "/later", b"", call)[0], 204)
         self.put("later")
-        self.s3.put_bucket_acl(Bucket=self.bucket, ACL="public-read")
+        self.open_bucket()
         repeat = self.start_signed("PUT", "/a", private)
         # The later call is applied again once its receipt has gone too.
         deadline = time.monotonic() + TIMEOUT_S

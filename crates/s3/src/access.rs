@@ -215,16 +215,13 @@ impl Access {
             async |bucket| anonymous.settings_for_stranger(bucket).await.map_err(conceal);
         let is_allowed = match (request.s3_op().name(), request.s3_path()) {
             ("GetObject" | "HeadObject", S3Path::Object { bucket, key }) => {
-                !has_dot_segment(key) && settings(bucket).await?.is_public(key)
+                !has_dot_segment(key) && settings(bucket).await?.policy.allows_get(key)
             }
             // The prefix of a list is checked where it has been parsed.
-            ("ListObjects" | "ListObjectsV2", S3Path::Bucket { bucket }) => {
-                settings(bucket).await?.policy.allows_anything()
-            }
-            ("HeadBucket" | "GetBucketLocation", S3Path::Bucket { bucket }) => {
-                let settings = settings(bucket).await?;
-                settings.has_public_acl || settings.policy.allows_anything()
-            }
+            (
+                "GetBucketLocation" | "HeadBucket" | "ListObjects" | "ListObjectsV2",
+                S3Path::Bucket { bucket },
+            ) => settings(bucket).await?.policy.allows_anything(),
             _ => false,
         };
         is_allowed.then_some(()).ok_or_else(not_public)
@@ -288,7 +285,8 @@ impl S3Access for Access {
         }
         if changes_settings(request) || request.s3_op().name() == "DeleteBucket" {
             let bucket = request.s3_path().get_bucket_name().unwrap_or_default();
-            Box::pin(account.claim_change(&attempt, bucket)).await?;
+            let admitted = Box::pin(account.admit_change(&attempt, bucket)).await?;
+            request.extensions_mut().insert(admitted);
         }
         if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
             keep_alive.note_operation(request, &head.headers, &account, &attempt);

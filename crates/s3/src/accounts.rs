@@ -202,15 +202,13 @@ impl Account {
         self
     }
 
-    /// Fails if a change of `bucket` has a shared id, and may be a repeat.
-    pub(crate) async fn claim_change(&self, attempt: &Attempt, bucket: &str) -> S3Result<()> {
-        if let Some((shared, key)) = attempt.shared.as_ref().zip(attempt.adopt().key())
-            && self.require(&[Verb::Manage], bucket, "").is_ok()
-        {
-            let client = &self.clients.lease().map_err(to_s3)?;
-            shared.claim(Receipts::of_bucket(client, bucket), key).await?;
+    /// See [`Attempt::admit`], for a change of `bucket` itself.
+    pub(crate) async fn admit_change(&self, attempt: &Attempt, bucket: &str) -> S3Result<Attempt> {
+        if attempt.shared.is_none() || self.require(&[Verb::Manage], bucket, "").is_err() {
+            return Ok(attempt.clone());
         }
-        Ok(())
+        let client = &self.clients.lease().map_err(to_s3)?;
+        attempt.admit(&self.key, Receipts::of_bucket(client, bucket), true).await
     }
 
     /// See [`Attempt::settle`].

@@ -177,6 +177,8 @@ pub(crate) struct Body {
     /// The URL that it came by, until that has been checked again at the body's end. Its holder
     /// could otherwise keep a put open, and end it long after the URL had been revoked.
     pub(crate) url: Option<Box<ByPrefixUrl>>,
+    /// The ETags with which it is not to be saved, though it is whole.
+    pub(crate) held_back: Vec<String>,
 }
 
 /// Where a body stands among others for the same name: see [`crate::overwrites`].
@@ -256,6 +258,7 @@ impl Body {
             found: None,
             order: Order::Any,
             url: None,
+            held_back: Vec::new(),
         }
     }
 
@@ -298,6 +301,14 @@ impl Body {
         detail.into_tag(self.etag())
     }
 
+    pub(crate) fn has_size(&self) -> bool {
+        self.size.is_some()
+    }
+
+    pub(crate) fn is_held_back(&self) -> bool {
+        self.is_whole() && !self.held_back.is_empty() && self.held_back.contains(&self.etag())
+    }
+
     pub(crate) fn is_whole(&self) -> bool {
         matches!(self.end, Some(Ok(())))
     }
@@ -312,7 +323,7 @@ impl Body {
 
     /// The error for an upload of this body that failed.
     pub(crate) fn blame(&mut self, error: keelhaul_client::Error) -> S3Error {
-        self.end.take().and_then(Result::err).unwrap_or_else(|| to_s3(error))
+        self.end.take_if(|it| it.is_err()).and_then(Result::err).unwrap_or_else(|| to_s3(error))
     }
 }
 
@@ -344,6 +355,9 @@ impl Source for &mut Body {
         }
         if let (Some(Ok(())), Some(url)) = (&self.end, &self.url) {
             (self.end, self.url) = (Some(Box::pin(url.check_in_force()).await), None);
+        }
+        if self.is_held_back() {
+            return Err(io::ErrorKind::InvalidData.into());
         }
         if let (Some(Ok(())), Order::Waiting(overwrite)) = (&self.end, &self.order) {
             match overwrite.permit().await {

@@ -28,7 +28,6 @@ use crate::lull::{Activity, Lull};
 use crate::overwrites::Arrival;
 use crate::places::Place;
 use crate::prefix_url;
-use crate::shared_id::Carrier;
 
 // A stalled client costs what these two and `PIECE_BYTES` allow, and some 20 KiB of tasks. Smaller ones would cost
 // more system calls for each byte. journal/stalled-http-clients.md has the measurements.
@@ -124,7 +123,6 @@ where
         let under_way = activity.begin_request(is_viewer);
         let now = Instant::now();
         let is_first = is_first.swap(false, Ordering::Relaxed);
-        request.extensions_mut().insert(if is_first { Carrier::FRESH } else { Carrier::USED });
         request.extensions_mut().insert(match is_first {
             true => Arrival { order: accepted, sent_by: first_sent_by.unwrap_or(now) },
             false => Arrival { order: now, sent_by: now },

@@ -181,7 +181,7 @@ impl Handler {
         url: Option<S3Result<PrefixUrl>>,
         intake: &Arc<Intake>,
     ) -> S3Result<HttpResponse> {
-        let attempt = Attempt::of(&request);
+        let attempt = Attempt::of(&mut request);
         if let Some(url) = url.transpose()? {
             self.access.admit(&url, &mut request, &attempt).await?;
         }

@@ -23,6 +23,11 @@ pub struct AccessKey {
 }
 
 impl AccessKey {
+    /// For what the front itself signs with the secret.
+    pub(crate) fn signing_key(&self) -> hmac::Key {
+        hmac::Key::new(hmac::HMAC_SHA256, self.secret_key.as_bytes())
+    }
+
     /// The pair that goes with `token`. Every front that has the token comes to the same pair, and
     /// the pair does not give the token away. Whoever has the token can work out the pair, so it
     /// stands for that very token, and ends with it.

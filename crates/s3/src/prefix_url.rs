@@ -89,7 +89,7 @@ pub fn presign_prefix(
         delivery,
     };
     let grant = grant.encode_to_vec();
-    let signature = hmac::sign(&signing_key(key), &statement(&grant, scope));
+    let signature = hmac::sign(&key.signing_key(), &statement(&grant, scope));
     let capability = BASE64.encode_to_string([&grant, signature.as_ref()].concat());
     Ok(format!("{scheme}://{host}{START}{capability}/{}", utf8_percent_encode(scope, IN_PATH)))
 }
@@ -194,7 +194,7 @@ impl PrefixUrl {
     fn is_signed_by(&self, key: &AccessKey) -> bool {
         let (grant, signature) = self.capability.split_at(self.capability.len() - SIGNATURE_BYTES);
         self.target.get(..self.grant.scope_bytes as usize).is_some_and(|scope| {
-            hmac::verify(&signing_key(key), &statement(grant, scope), signature).is_ok()
+            hmac::verify(&key.signing_key(), &statement(grant, scope), signature).is_ok()
         })
     }
 
@@ -236,10 +236,6 @@ pub(crate) fn tenant_of(token: &str) -> u64 {
 
 fn bit(method: &Method) -> u32 {
     METHODS.iter().position(|it| it == method).map_or(0, |index| 1 << index)
-}
-
-fn signing_key(key: &AccessKey) -> hmac::Key {
-    hmac::Key::new(hmac::HMAC_SHA256, key.secret_key.as_bytes())
 }
 
 /// The length keeps bytes from being moved between the grant and the scope.

@@ -13,9 +13,10 @@ use s3s::{S3Error, S3ErrorCode, S3Result};
 use crate::agent::Agent;
 use crate::error::{cause_of, caused_by, in_doubt, is_unknown, to_s3};
 use crate::headers;
+use crate::keys::AccessKey;
 use crate::query::parameters;
 use crate::receipts::{Receipts, is_bar};
-use crate::shared_id::{SharedId, ambiguous};
+use crate::ticket::{Call, SharedId, ambiguous};
 
 /// What a request says of the write that it is an attempt at.
 #[derive(Clone, Default)]
@@ -29,12 +30,14 @@ pub(crate) struct Attempt {
     may_hide_retry: bool,
     /// Its SDK has not said that it is the last, and a further one would get this one's result.
     pub(crate) has_retries: bool,
-    /// An id that other calls may have too. It gives no key until it has been [adopted](Self::adopt).
-    pub(crate) shared: Option<SharedId>,
+    /// An id that other calls may have too. It gives no key until it has been [admitted](Self::admit).
+    pub(crate) shared: Option<Box<SharedId>>,
+    /// Its key's result may be another call's: see [`crate::ticket`].
+    pub(crate) is_ambiguous: bool,
 }
 
 impl Attempt {
-    pub(crate) fn of<B>(request: &Request<B>) -> Self {
+    pub(crate) fn of<B>(request: &mut Request<B>) -> Self {
         let (method, headers) = (request.method(), request.headers());
         if method.is_safe() {
             return Self::default();
@@ -54,7 +57,7 @@ impl Attempt {
         let may_be_repeat = !is_first;
         let agent = Agent::of(headers);
         if agent.repeats_invocation_ids() {
-            let shared = Some(SharedId::of(request, &call, may_be_repeat));
+            let shared = Some(SharedId::of(request, &call, may_be_repeat).into());
             return Self { may_be_repeat, shared, ..Self::default() };
         }
         // A library that splits a call into parts may give them all its headers.
@@ -65,9 +68,32 @@ impl Attempt {
         Self { id, may_be_repeat, may_hide_retry, has_retries, ..Self::default() }
     }
 
-    /// The same, with keys that are made of its shared id.
-    pub(crate) fn adopt(&self) -> Self {
-        Self { id: self.shared.as_ref().map(SharedId::bytes), ..self.clone() }
+    /// The same with the key of its ticket, if its id is shared. See [`SharedId::admit`].
+    pub(crate) async fn admit(
+        &self,
+        key: &AccessKey,
+        receipts: Receipts<'_>,
+        needs_own_result: bool,
+    ) -> S3Result<Self> {
+        let Some(shared) = &self.shared else { return Ok(self.clone()) };
+        let Call { id, may_be_repeat, is_ambiguous } =
+            Box::pin(shared.admit(key, receipts, needs_own_result)).await?;
+        Ok(Self { id: Some(id), may_be_repeat, is_ambiguous, ..self.clone() })
+    }
+
+    /// For an ambiguous put whose key has a result: the same with another key, and the ETag of that result. If
+    /// its body has another, no earlier attempt of its own has had a ticket, and it is a new write.
+    pub(crate) async fn past_result(
+        &self,
+        client: &Client,
+        (bucket, name): (&str, &str),
+    ) -> Option<(Self, String)> {
+        let id = self.id.as_ref().filter(|_| self.is_ambiguous)?;
+        let saved = Box::pin(client.recall(bucket, name, &self.key()?)).await.ok()??;
+        Some((
+            Self { id: Some([id, &b"+"[..]].concat().into()), ..self.clone() },
+            saved.etag().into_owned(),
+        ))
     }
 
     pub(crate) fn key(&self) -> Option<Key> {
@@ -87,7 +113,7 @@ impl Attempt {
     }
 
     fn key_with(&self, id: Bytes) -> Key {
-        let key = if self.shared.is_some() { Key::new(id) } else { Key::new(id).keeping_refusal() };
+        let key = Key::new(id).keeping_refusal();
         let key = if self.is_keyed { key } else { key.passing() };
         if self.may_be_repeat { key } else { key.unused() }
     }
@@ -150,8 +176,7 @@ impl Attempt {
         let is_retry =
             (self.may_be_repeat || self.may_hide_retry) && !self.is_keyed && !is_unknown(&refusal);
         let Some(key) = self.key().filter(|_| is_retry) else { return Err(refusal) };
-        if self.shared.is_some() {
-            // Its key's result may be another call's.
+        if self.is_ambiguous {
             return Err(refusal);
         } else if let Ok(Some(saved)) = client.recall(bucket, name, &key).await {
             return Ok(saved);

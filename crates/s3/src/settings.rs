@@ -20,13 +20,11 @@ pub(crate) const CORS: &str = "s3:cors";
 pub(crate) const POLICY: &str = "s3:policy";
 pub(crate) const TAGS: &str = "s3:tagging";
 
-/// The only content of the document [`ACL`]. A private bucket has none.
-pub(crate) const PUBLIC_READ: &str = "public-read";
-
 /// The settings that requests are checked against. A document that cannot be read allows nothing.
 pub(crate) struct Settings {
     pub(crate) policy: Policy,
-    pub(crate) has_public_acl: bool,
+    /// An earlier release has stored the ACL `public-read`, which opens nothing.
+    has_stale_acl: bool,
     pub(crate) cors: CORSConfiguration,
     pub(crate) revoked_urls: HashSet<u64>,
     /// Whether versioning has ever been on.
@@ -42,7 +40,7 @@ impl Settings {
         let policy = document(POLICY).and_then(|json| Policy::parse(bucket, json).ok());
         Self {
             policy: policy.unwrap_or_default(),
-            has_public_acl: document(ACL) == Some(PUBLIC_READ.as_bytes()),
+            has_stale_acl: document(ACL).is_some(),
             cors: document(CORS).and_then(from_xml).unwrap_or_default(),
             revoked_urls: stored.revoked_urls.iter().map(|url| url.id).collect(),
             has_encrypted_disks: stored.encrypted_disks,
@@ -50,10 +48,6 @@ impl Settings {
             has_log: stored.log_to.is_some(),
             has_object_lock: stored.versioning.is_some_and(|it| it.retention_ms.is_some()),
         }
-    }
-
-    pub(crate) fn is_public(&self, name: &str) -> bool {
-        self.has_public_acl || self.policy.allows_get(name)
     }
 }
 
@@ -65,6 +59,8 @@ pub(crate) struct SettingsCache {
     listing: Leases<HashSet<String>>,
     /// Those names when they were last listed, however long ago.
     last_listed: Mutex<Arc<HashSet<String>>>,
+    /// The buckets whose stale ACL the log has named.
+    warned_of: Mutex<HashSet<String>>,
 }
 
 impl SettingsCache {
@@ -73,7 +69,10 @@ impl SettingsCache {
         bucket: &str,
         fetch: impl Fn() -> F,
     ) -> Result<Arc<Settings>> {
-        let read = || fetch().map_ok(|stored| Settings::new(bucket, &stored));
+        let read = || {
+            let settings = fetch().map_ok(|stored| Settings::new(bucket, &stored));
+            settings.inspect_ok(|it| self.warn_of_acl(bucket, it))
+        };
         let (asked, lease) = (Instant::now(), self.settings.lease(bucket, None));
         match lease.get(&read).await {
             // Making a bucket waits for no lease, so only a later read shows that there is none.
@@ -81,6 +80,12 @@ impl SettingsCache {
                 self.settings.lease(bucket, Some(asked)).get(&read).await
             }
             found => found,
+        }
+    }
+
+    fn warn_of_acl(&self, bucket: &str, settings: &Settings) {
+        if settings.has_stale_acl && self.warned_of.lock().insert(bucket.to_owned()) {
+            tracing::warn!(bucket, "the ACL public-read opens nothing: give the bucket a policy");
         }
     }
 

@@ -7,7 +7,8 @@ use crate::checksum::Algorithm;
 use crate::encryption;
 use crate::headers::USER_PREFIX;
 use crate::query::{self, parameters};
-use crate::settings::PUBLIC_READ;
+
+pub(crate) const PUBLIC_READ: &str = "public-read";
 
 /// Headers that begin with one of these ask for a feature that the front lacks.
 const UNSUPPORTED: &[&str] = &[
@@ -27,7 +28,7 @@ const UNSUPPORTED: &[&str] = &[
 /// Headers that are supported only with a value that describes how things are anyway.
 const LIMITED: &[(&str, &[&str])] = &[
     ("transfer-encoding", &["chunked", "identity"]),
-    ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read", "public-read"]),
+    ("x-amz-acl", &["private", "bucket-owner-full-control", "bucket-owner-read", PUBLIC_READ]),
     ("x-amz-bucket-namespace", &["global"]),
     ("x-amz-bucket-object-lock-enabled", &["false", "true"]),
     ("x-amz-object-ownership", &["BucketOwnerEnforced", "BucketOwnerPreferred", "ObjectWriter"]),

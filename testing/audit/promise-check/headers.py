@@ -1,6 +1,7 @@
 """The S3 front's conditions and ACLs, asked as the guide describes them."""
 
 import email.utils
+import json
 import os
 import time
 from typing import Any
@@ -56,7 +57,9 @@ def conditions_at_the_fronts(nemesis: Any) -> None:
     writes += [("PUT", copy | {"x_amz_copy_source_if_none_match": "*"})]
     writes += [("PUT", copy | {"x_amz_copy_source_if_match": f"{other}, {tag}"})]
     writes += [("PUT", {"x_amz_acl": "private"}), ("PUT", copy | {"x_amz_acl": "private"})]
-    send("PUT", "", query={"acl": ""}, x_amz_acl="public-read")
+    statement = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject"}
+    statement["Resource"] = f"arn:aws:s3:::{bucket}/*"
+    send("PUT", "", json.dumps({"Statement": statement}).encode(), query={"policy": ""})
     for method, headers in writes:
         status = send(method, "a", **headers).status
         is_refused = status >= 400 and send("GET", "a").data == b"old"

@@ -114,8 +114,20 @@ async fn invented_buckets_cost_one_request_in_each_lease_and_hide_no_new_bucket(
 
     farm.client.create_bucket("new").await.unwrap();
     farm.client.put("new", "a", Bytes::from("frames"), Default::default()).await.unwrap();
-    farm.client.set_document("new", "s3:acl", "public-read".into()).await.unwrap();
+    let policy = r#"{"Statement": {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject",
+        "Resource": "arn:aws:s3:::new/*"}}"#;
+    farm.client.set_document("new", "s3:policy", policy.into()).await.unwrap();
     assert!(get("new").ends_with("frames"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_public_acl_that_an_earlier_release_has_stored_opens_nothing() {
+    let farm = Farm::single().await;
+    farm.client.create_bucket("old").await.unwrap();
+    farm.client.put("old", "contract", Bytes::from("secret"), Default::default()).await.unwrap();
+    farm.client.set_document("old", "s3:acl", "public-read".into()).await.unwrap();
+    let front = Front::start(&farm).await;
+    assert!(front.send("GET", "/old/contract", "Accept: */*").starts_with("HTTP/1.1 403"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

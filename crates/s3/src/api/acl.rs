@@ -1,4 +1,4 @@
-//! Access control lists. A bucket is private or `public-read`, and an object has no list of its own.
+//! Access control lists. They open nothing: only a bucket's policy does.
 
 use http::StatusCode;
 use keelhaul_client::Key;
@@ -12,12 +12,13 @@ use s3s::header::X_AMZ_ACL;
 use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
 
 use super::caller::Caller;
-use super::settings::{document, set_document};
+use super::settings::set_document;
 use super::version_id::Target;
-use crate::error::custom;
+use crate::error::{custom, to_s3};
 use crate::headers;
 use crate::query::parameters;
-use crate::settings::{ACL, PUBLIC_READ};
+use crate::settings::ACL;
+use crate::unsupported::PUBLIC_READ;
 
 const PRIVATE: &str = "private";
 const ALL_USERS: &str = "http://acs.amazonaws.com/groups/global/AllUsers";
@@ -26,8 +27,8 @@ pub(super) async fn get_bucket_acl(
     caller: &Caller,
     request: S3Request<GetBucketAclInput>,
 ) -> S3Result<GetBucketAclOutput> {
-    let is_public = document(caller, &request.input.bucket, ACL).await?.is_some();
-    Ok(GetBucketAclOutput { grants: Some(grants(caller, is_public)), owner: Some(caller.owner()) })
+    caller.client.bucket_settings(&request.input.bucket).await.map_err(to_s3)?;
+    Ok(GetBucketAclOutput { grants: Some(grants(caller, false)), owner: Some(caller.owner()) })
 }
 
 pub(super) async fn put_bucket_acl(
@@ -36,8 +37,15 @@ pub(super) async fn put_bucket_acl(
 ) -> S3Result<PutBucketAclOutput> {
     let PutBucketAclInput { bucket, acl, access_control_policy, .. } = request.input;
     let acl = canned_form(caller, acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
-    set_document(caller, &bucket, ACL, if acl == PUBLIC_READ { PUBLIC_READ } else { "" }.into())
-        .await
+    check_bucket_acl(acl)?;
+    set_document(caller, &bucket, ACL, Vec::new()).await
+}
+
+/// In S3, `public-read` opens a bucket's list and none of its objects, though many take it for the reverse.
+pub(super) fn check_bucket_acl(acl: &str) -> S3Result<()> {
+    let refusal =
+        || s3_error!(NotImplemented, "A bucket is opened by a policy, and not by an ACL.");
+    (acl != PUBLIC_READ).then_some(()).ok_or_else(refusal)
 }
 
 pub(super) async fn get_object_acl(
@@ -46,7 +54,8 @@ pub(super) async fn get_object_acl(
 ) -> S3Result<GetObjectAclOutput> {
     let GetObjectAclInput { bucket, key, version_id, .. } = request.input;
     Target::find(caller, (&bucket, &key), version_id.as_deref()).await?.head(caller).await?;
-    let grants = Some(grants(caller, caller.account.settings(&bucket).await?.is_public(&key)));
+    let is_public = caller.account.settings(&bucket).await?.policy.allows_get(&key);
+    let grants = Some(grants(caller, is_public));
     Ok(GetObjectAclOutput { grants, owner: Some(caller.owner()), ..Default::default() })
 }
 
@@ -99,18 +108,13 @@ pub(super) async fn check_acl_unless_replayed<T>(
 }
 
 async fn expect(caller: &Caller, (bucket, name): (&str, &str), acl: &str) -> S3Result<()> {
-    let settings = caller.account.settings(bucket).await?;
+    let is_public = caller.account.settings(bucket).await?.policy.allows_get(name);
     let message = match acl {
-        PUBLIC_READ if !settings.is_public(name) => {
-            "An object is public only by its bucket's policy or ACL."
-        }
-        PRIVATE if settings.policy.allows_get(name) => {
+        PUBLIC_READ if !is_public => "An object is public only by its bucket's policy.",
+        PRIVATE if is_public => {
             "The bucket's policy lets anyone read this object, so it cannot be private."
         }
         // The `bucket-owner-` ACLs are there to leave an object to its bucket's policy.
-        _ if acl != PUBLIC_READ && settings.has_public_acl => {
-            "The bucket's ACL lets anyone read every object, so none can be private."
-        }
         _ => return Ok(()),
     };
     Err(custom(StatusCode::BAD_REQUEST, "AccessControlListNotSupported", message.into()))

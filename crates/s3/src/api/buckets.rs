@@ -8,12 +8,12 @@ use s3s::dto::{
 };
 use s3s::{S3Request, S3Result, s3_error};
 
+use super::acl::check_bucket_acl;
 use super::caller::Caller;
 use crate::error::to_s3;
 use crate::metadata::timestamp;
 use crate::presign::REGION;
 use crate::receipts::Receipts;
-use crate::settings::{ACL, PUBLIC_READ};
 
 /// A cluster is one place, whatever a client calls it, so any location will do.
 pub(super) async fn create_bucket(
@@ -24,19 +24,17 @@ pub(super) async fn create_bucket(
     if !s3s::path::check_bucket_name(&bucket) {
         return Err(s3_error!(InvalidBucketName, "The specified bucket is not valid."));
     }
-    let is_public = acl.is_some_and(|it| it.as_str() == PUBLIC_READ);
+    acl.map_or(Ok(()), |it| check_bucket_acl(it.as_str()))?;
     let has_lock = object_lock_enabled_for_bucket == Some(true);
-    let acl = is_public.then(|| (ACL.into(), PUBLIC_READ.into()));
     let create = |key| {
         let options = BucketOptions { key, feed: false };
-        let created =
-            caller.client.create_configured_bucket(&bucket, options, has_lock, acl.clone());
+        let created = caller.client.create_configured_bucket(&bucket, options, has_lock, []);
         created.map_ok(drop).map_err(to_s3)
     };
-    match caller.attempt.shared.as_ref().zip(caller.attempt.adopt().key()) {
-        Some((shared, key)) => {
-            Box::pin(shared.create(Receipts::of_bucket(&caller.client, &bucket), key, create))
-                .await?;
+    match &caller.attempt.shared {
+        Some(shared) => {
+            let receipts = Receipts::of_bucket(&caller.client, &bucket);
+            Box::pin(shared.create(&caller.account.key, receipts, |it| create(Some(it)))).await?;
         }
         None => create(caller.attempt.key()).await?,
     }

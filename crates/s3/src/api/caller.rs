@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use keelhaul_client::Key;
 use keelhaul_node::token::Verb;
 use s3s::dto::{Initiator, Owner};
 use s3s::{S3Request, S3Result, s3_error};
@@ -11,11 +10,12 @@ use crate::access::{conceal, not_public};
 use crate::access_log::Sender;
 use crate::accounts::Account;
 use crate::clients::ClientLease;
+use crate::error::is_unknown;
 use crate::head::Head;
 use crate::receipts::Receipts;
 use crate::retries::Attempt;
 use crate::settings::Settings;
-use crate::shared_id::{Standing, ambiguous};
+use crate::ticket::ambiguous;
 
 /// Who has sent a request.
 #[derive(Clone)]
@@ -27,8 +27,6 @@ pub(super) struct Caller {
     pub(super) sender: Arc<Sender>,
     /// If not, it has the account's rights only as far as a URL or a bucket's settings lend them.
     pub(super) is_signed: bool,
-    /// The verb, bucket and name of its write, if its key's result may be another call's: see [`crate::shared_id`].
-    ambiguous_write: Option<Box<(Verb, String, String)>>,
 }
 
 impl Caller {
@@ -56,34 +54,18 @@ impl Caller {
     ) -> S3Result<Self> {
         let proxied = sender.proxied(&account, attempt.call(&account.key.access_key));
         let client = Arc::new(account.lease(proxied)?);
-        Ok(Self { client, account, attempt, sender, is_signed, ambiguous_write: None })
+        Ok(Self { client, account, attempt, sender, is_signed })
     }
 
-    /// The same for a write of one name, with its `key` if it has a shared id that may be its own.
-    ///
-    /// A write that `is_conditional` gets none, or two calls that raced could both be told of success.
+    /// The same for a write, with the key of its ticket if it needs one: see [`crate::ticket`].
     pub(super) async fn writing(
         &self,
         (verb, at): (Verb, (&str, &str)),
         is_conditional: bool,
-        key: impl FnOnce(&Attempt) -> Option<Key>,
     ) -> S3Result<Self> {
-        let adopted = self.attempt.adopt();
-        let shared = self.attempt.shared.as_ref();
-        let Some((shared, key)) = shared.zip(key(&adopted)) else { return Ok(self.clone()) };
         let receipts = Receipts { client: &self.client, at, verb };
-        if is_conditional {
-            Box::pin(shared.claim(receipts, key)).await?;
-            return Ok(self.clone());
-        }
-        let standing = Box::pin(shared.standing(receipts, key)).await?;
-        let mut attempt =
-            if standing == Standing::NewCall { self.attempt.clone() } else { adopted };
-        attempt.may_be_repeat =
-            matches!(standing, Standing::Ambiguous | Standing::First { may_be_repeat: true });
-        let ambiguous_write =
-            (standing == Standing::Ambiguous).then(|| Box::new((verb, at.0.into(), at.1.into())));
-        Ok(Self { attempt, ambiguous_write, ..self.clone() })
+        let attempt = self.attempt.admit(&self.account.key, receipts, is_conditional).await?;
+        Ok(Self { attempt, ..self.clone() })
     }
 
     /// A write's `result`. If that may be another call's, it is what `find` shows to be so already.
@@ -92,14 +74,11 @@ impl Caller {
         result: S3Result<T>,
         find: impl FnOnce() -> F,
     ) -> S3Result<T> {
-        let Some((shared, write)) = self.attempt.shared.as_ref().zip(self.ambiguous_write.as_ref())
-        else {
+        // Until the key has a result, a first attempt could still take effect.
+        if !self.attempt.is_ambiguous || result.as_ref().is_err_and(is_unknown) {
             return result;
-        };
-        let found = Box::pin(find()).await.ok_or_else(ambiguous)?;
-        let (verb, bucket, name) = &**write;
-        let receipts = Receipts { client: &self.client, at: (bucket, name), verb: *verb };
-        Box::pin(shared.mark_retry(receipts)).await.map(|()| found)
+        }
+        Box::pin(find()).await.ok_or_else(ambiguous)
     }
 
     /// For after a read, which may have been delayed until its bucket had become private.

@@ -24,11 +24,10 @@ use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, with_checksum};
 use crate::conditions::{self, Preconditions, Verdict};
 use crate::detail::{Detail, Found, checksum_of};
-use crate::error::{cause_of, condition_failed, to_s3};
+use crate::error::{condition_failed, to_s3};
 use crate::etag;
 use crate::headers;
 use crate::metadata::{metadata_in, timestamp};
-use crate::retries::Attempt;
 use crate::tags::Tags;
 
 /// The beginnings of the headers, besides its metadata, that say how a copy is to be made.
@@ -73,24 +72,12 @@ pub(super) async fn copy_object(
 ) -> S3Result<CopyObjectOutput> {
     let to = (&*request.input.bucket, &*request.input.key);
     let is_conditional = conditions::for_write(&request.headers)?.is_some();
-    let attempt = async || {
-        let caller = &caller.writing((Verb::Write, to), is_conditional, Attempt::key).await?;
-        let copy = match make_copy(caller, &request).await {
-            Err(error) => caller.attempt.or_earlier(&caller.client, to, error).await,
-            copy => copy,
-        };
-        caller.own_result(copy, || find_copy(caller, &request)).await
-    };
-    let copy = match attempt().await {
-        // Another request has used the key meanwhile, so this one has another standing now.
-        Err(error)
-            if caller.attempt.shared.is_some()
-                && cause_of(&error).is_some_and(|it| it.kind() == ErrorKind::KeyReused) =>
-        {
-            Box::pin(attempt()).await
-        }
+    let caller = &caller.writing((Verb::Write, to), is_conditional).await?;
+    let copy = match make_copy(caller, &request).await {
+        Err(error) => caller.attempt.or_earlier(&caller.client, to, error).await,
         copy => copy,
     };
+    let copy = caller.own_result(copy, || find_copy(caller, &request)).await;
     Ok(copied(&request.headers, &copy?))
 }
 
@@ -143,8 +130,6 @@ async fn make_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3R
         sent.map(|(name, value)| [name.as_ref(), &b":"[..], value.as_bytes()].concat()).collect();
     asked.sort();
     asked.extend(metadata.as_ref().map(Message::encode_to_vec));
-    // Another call with a shared id may have read an older source, so its result must not pass for this one's.
-    asked.extend(caller.attempt.shared.as_ref().map(|_| rand::random::<[u8; 8]>().to_vec()));
     let (purpose, source_version_id) = (Some(purpose(&asked)), from.version_id);
     let asked = CopyOptions {
         condition,

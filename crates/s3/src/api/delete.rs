@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, stream};
 use keelhaul_client::{Condition, DeleteOptions, Error, ErrorKind, Key, ObjectInfo};
+use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_node::token::Verb;
 use s3s::dto::{
     self, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
@@ -34,6 +35,9 @@ pub(super) async fn delete_object(
         version_id: input.version_id,
     };
     check_key(caller, &object)?;
+    let (at, is_conditional) =
+        ((&*input.bucket, &*object.key), condition.is_some() || is_described(&object));
+    let caller = &caller.writing((Verb::Delete, at), is_conditional).await?;
     let marker = delete_one(caller, (&input.bucket, &object), None, condition).await?;
     Ok(DeleteObjectOutput {
         delete_marker: marker.is_some().then_some(true),
@@ -60,6 +64,7 @@ pub(super) async fn delete_objects(
         }
     }
     let (bucket, count) = (&bucket, delete.objects.len());
+    let caller = &admit_all(caller, bucket, &delete.objects).await?;
     let deletes = stream::iter((0..).zip(delete.objects)).map(|(index, object)| async move {
         let condition = object.e_tag.as_ref().map(ETag::value).map(etag::condition);
         (delete_one(caller, (bucket, &object), Some(index), condition).await, object)
@@ -95,6 +100,22 @@ pub(super) async fn delete_objects(
     Ok(DeleteObjectsOutput { deleted: Some(deleted), errors: Some(errors), ..Default::default() })
 }
 
+/// A multi-delete has one ticket, whose marks are with the first name that it may delete.
+async fn admit_all(
+    caller: &Caller,
+    bucket: &str,
+    objects: &[ObjectIdentifier],
+) -> S3Result<Caller> {
+    let may_delete = |name: &&str| caller.account.require(&[Verb::Delete], bucket, name).is_ok();
+    let mut names =
+        objects.iter().map(|it| &*it.key).filter(|it| (1..=MAX_NAME_BYTES).contains(&it.len()));
+    let Some(name) = caller.attempt.shared.as_ref().and_then(|_| names.find(may_delete)) else {
+        return Ok(caller.clone());
+    };
+    let is_conditional = objects.iter().any(|it| it.e_tag.is_some() || is_described(it));
+    caller.writing((Verb::Delete, (bucket, name)), is_conditional).await
+}
+
 /// The front tests a size or a time itself, so no receipt would record how that went.
 fn check_key(caller: &Caller, object: &ObjectIdentifier) -> S3Result<()> {
     if caller.attempt.is_keyed && is_described(object) {
@@ -114,15 +135,13 @@ async fn delete_one(
     index: Option<u64>,
     condition: Option<Condition>,
 ) -> S3Result<Option<String>> {
-    let (at, is_conditional) =
-        ((bucket, &*object.key), condition.is_some() || is_described(object));
-    let first_key = |it: &Attempt| key_of_round(it, index, 0);
-    let caller = &caller.writing((Verb::Delete, at), is_conditional, first_key).await?;
+    let at = (bucket, &*object.key);
     let deleted = try_delete(caller, (bucket, object), index, condition).await;
     let head = || async {
         Target::find(caller, at, object.version_id.as_deref()).await?.head(caller).await
     };
-    let find = || async { head().await.err().filter(is_absence).map(|_| None) };
+    let marker = deleted.as_ref().ok().cloned().flatten();
+    let find = || async { head().await.err().filter(is_absence).map(|_| marker) };
     caller.own_result(deleted, find).await
 }
 

@@ -83,7 +83,7 @@ pub(super) async fn get_object(
         // The object may be newer than the URL's revocation.
         url.check_in_force().await?;
     }
-    caller.check_still_public(bucket, |it| it.is_public(name)).await?;
+    caller.check_still_public(bucket, |it| it.policy.allows_get(name)).await?;
     let answer = reading.answer(target, download.info())?;
     // An error in mid-body closes the connection short of its Content-Length (P4.g).
     let lease = Arc::clone(&caller.client);
@@ -102,7 +102,7 @@ pub(super) async fn get_object(
 
 async fn look(caller: &Caller, target: Target<'_>) -> S3Result<ObjectInfo> {
     let object = target.head(caller).await?;
-    caller.check_still_public(target.bucket, |it| it.is_public(target.name)).await?;
+    caller.check_still_public(target.bucket, |it| it.policy.allows_get(target.name)).await?;
     Ok(object)
 }
 

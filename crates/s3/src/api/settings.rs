@@ -56,7 +56,7 @@ pub(super) async fn get_bucket_policy_status(
     request: S3Request<GetBucketPolicyStatusInput>,
 ) -> S3Result<GetBucketPolicyStatusOutput> {
     let settings = caller.account.settings(&request.input.bucket).await?;
-    let is_public = Some(settings.has_public_acl || settings.policy.allows_anything());
+    let is_public = Some(settings.policy.allows_anything());
     Ok(GetBucketPolicyStatusOutput { policy_status: Some(PolicyStatus { is_public }) })
 }
 

@@ -15,7 +15,6 @@ use super::caller::Caller;
 use super::copy::purpose;
 use super::settings::{document, not_set, set_document};
 use super::version_id::{NULL, Target};
-use crate::retries::Attempt;
 use crate::settings::{TAGS, from_xml, to_xml};
 use crate::tags::{ATTRIBUTE, MAX_BUCKET_TAGS, MAX_OBJECT_TAGS, Tags};
 
@@ -56,7 +55,7 @@ async fn tag(
     id: Option<&str>,
     tags: Tags,
 ) -> S3Result<Option<String>> {
-    let caller = &caller.writing((Verb::Write, at), false, Attempt::key).await?;
+    let caller = &caller.writing((Verb::Write, at), false).await?;
     let tagged = async { set_tags(caller, Target::find(caller, at, id).await?, &tags).await };
     let tagged = match tagged.await {
         Err(error) if id == Some(NULL) => {
