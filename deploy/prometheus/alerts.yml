@@ -44,6 +44,18 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} runs, but does not serve"
+      - alert: KeelhaulNodeCouldNotStart
+        expr: keelhaul_could_start == 0
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} runs, but could not start again; its log says why"
+      - alert: KeelhaulUnhealthy
+        expr: max(keelhaul_keeper_healthy) == 0
+        for: 60m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The cluster is not healthy, so no node may be stopped; see `keelhaul admin status`"
       - alert: KeelhaulNoKeeperLeads
         expr: absent(keelhaul_keeper_leading == 1)
         for: 5m

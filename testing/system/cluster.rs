@@ -43,7 +43,8 @@ fn a_cluster_goes_down_and_comes_up_with_its_addresses_and_its_data() {
     let before = cluster.nodes();
     for node in &before {
         assert!(node.data_dir.is_dir() && node.pid.is_some_and(is_running), "{node:?}");
-        assert!(cluster.get(&node.name, "/readyz").is_some(), "{node:?}");
+        assert!(cluster.get(&node.name, "/servez").is_some(), "{node:?}");
+        wait_until("it has caught up", || cluster.get(&node.name, "/readyz").is_some());
     }
     assert_eq!(cluster.metric("gateway-1", "keelhaul_memory_limit_bytes"), f64::from(96 << 20));
     assert!(cluster.metric("storage-0", "process_resident_memory_bytes") > 0.0);

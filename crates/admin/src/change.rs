@@ -340,6 +340,15 @@ pub async fn restart_in_turn(
             .is_ok()
         };
         let watched = batch.iter().find(|node| node.role.is_client() && is_ready(node));
+        if let Some(node) = watched {
+            let address = topology.machine(node).address(node.metrics_port());
+            let metrics = http::get(address, "/metrics", ANSWER_TIMEOUT).unwrap_or_default();
+            ensure!(
+                !metrics.lines().any(|line| line == "keelhaul_could_start 0"),
+                "{} could not start again; its log says why",
+                node.name
+            );
+        }
         restart(batch)?;
         let began = Instant::now();
         while let Some(node) = watched.filter(|node| !is_ready(node)) {

@@ -15,6 +15,7 @@ type ByJob<T = Counter> = Family<[(&'static str, &'static str); 1], T>;
 #[derive(Default)]
 pub(crate) struct Metrics {
     pub(crate) leading: Gauge,
+    pub(crate) healthy: Gauge,
     pub(crate) storage_nodes_down: Gauge,
     pub(crate) groups_to_repair: Gauge,
     pub(crate) groups_moving: Gauge,
@@ -109,13 +110,14 @@ impl Metrics {
         }
     }
 
-    fn gauges(&self) -> [(&str, &str, &Gauge); 9] {
+    fn gauges(&self) -> [(&str, &str, &Gauge); 10] {
         [
             (
                 "mirror_lag_seconds",
                 "Of the mirror into this cluster that is furthest behind",
                 &self.mirror_lag_seconds,
             ),
+            ("healthy", "1 if `keelhaul admin status` would lately have said so", &self.healthy),
             ("leading", "1 if this keeper runs the jobs", &self.leading),
             ("storage_nodes_down", "Storage nodes that do not answer", &self.storage_nodes_down),
             ("groups_to_repair", "Groups whose nodes differ", &self.groups_to_repair),

@@ -29,6 +29,9 @@ pub struct Config {
     pub listen: SocketAddr,
     /// Where it serves `/metrics`, `/healthz` and `/readyz`, if anywhere.
     pub metrics: Option<SocketAddr>,
+    /// `/metrics` names tenants and buckets only to a scrape whose bearer token is what this file holds.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub metrics_token_file: Option<ConfigPath>,
     /// The cluster's CA certificate.
     pub ca: ConfigPath,
     /// This node's certificate.

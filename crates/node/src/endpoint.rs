@@ -1,9 +1,12 @@
-//! The plain HTTP endpoint for monitoring: `/metrics`, `/healthz` and `/readyz`.
+//! The plain HTTP endpoint for monitoring: `/metrics`, `/healthz`, `/servez` and `/readyz`.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use aws_lc_rs::constant_time::verify_slices_are_equal;
 use hyper::StatusCode;
+use hyper::header::{AUTHORIZATION, HeaderValue};
 use keelhaul_env::net::TcpListener;
 
 use parking_lot::Mutex;
@@ -11,6 +14,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 
 use crate::http::{self, Response, response};
+use crate::metrics::{read_token, without_names};
 
 /// Shorter frees an idle socket's place sooner, and cuts off the scrapes of a busy node.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
@@ -18,12 +22,23 @@ const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const TEXT: &str = "text/plain; charset=utf-8";
 
+const PATHS: &str = "try /metrics, /healthz, /servez or /readyz\n";
+
+type Refusal = (StatusCode, &'static str);
+const BAD_METRIC: Refusal = (StatusCode::INTERNAL_SERVER_ERROR, "bad metric\n");
+const NO_TOKEN: Refusal = (StatusCode::INTERNAL_SERVER_ERROR, "cannot read metrics_token_file\n");
+const WRONG_TOKEN: Refusal = (StatusCode::UNAUTHORIZED, "that is not the token for metrics\n");
+
 /// What the endpoint shows.
 #[derive(Default)]
 pub(crate) struct EndpointState {
     pub(crate) registry: Mutex<Registry>,
     /// 1 or 0.
-    pub(crate) ready: Gauge,
+    pub(crate) serving: Gauge,
+    /// 1 while it may lack data that it should hold.
+    pub(crate) catching_up: Gauge,
+    /// Holds what a scrape must show to be given the names of tenants and buckets.
+    pub(crate) token_file: Mutex<Option<PathBuf>>,
     /// Its [`signature`](crate::signature).
     pub(crate) signature: String,
 }
@@ -35,14 +50,18 @@ pub(crate) async fn serve(listener: TcpListener, endpoint_state: Arc<EndpointSta
         let (endpoint_state, turn) = (endpoint_state.clone(), turn.clone());
         async move {
             let signed = |word| format!("{word}\n{}", endpoint_state.signature);
+            let refusal = |why| response(StatusCode::SERVICE_UNAVAILABLE, TEXT, why);
+            let shown = request.headers().get(AUTHORIZATION).cloned();
             match request.uri().path() {
-                "/metrics" => permit.protect(endpoint_state.metrics(turn)).await,
+                "/metrics" => permit.protect(endpoint_state.metrics(shown, turn)).await,
                 "/healthz" => response(StatusCode::OK, TEXT, signed("alive")),
-                "/readyz" if endpoint_state.ready.get() == 1 => {
-                    response(StatusCode::OK, TEXT, signed("ready"))
+                "/servez" | "/readyz" if endpoint_state.serving.get() == 0 => {
+                    refusal("not ready\n")
                 }
-                "/readyz" => response(StatusCode::SERVICE_UNAVAILABLE, TEXT, "not ready\n"),
-                _ => response(StatusCode::NOT_FOUND, TEXT, "try /metrics, /healthz or /readyz\n"),
+                "/servez" => response(StatusCode::OK, TEXT, signed("serving")),
+                "/readyz" if endpoint_state.catching_up.get() == 1 => refusal("catching up\n"),
+                "/readyz" => response(StatusCode::OK, TEXT, signed("ready")),
+                _ => response(StatusCode::NOT_FOUND, TEXT, PATHS),
             }
         }
     };
@@ -53,17 +72,38 @@ impl EndpointState {
     /// Some metrics are worked out when they are asked for, which must not hold up any stream. A
     /// blocking job cannot be cancelled, so it keeps the `turn` itself. Scrapes whose peers hang up
     /// then leave one job behind at most.
-    async fn metrics(self: Arc<Self>, turn: Arc<tokio::sync::Mutex<()>>) -> Response {
+    async fn metrics(
+        self: Arc<Self>,
+        shown: Option<HeaderValue>,
+        turn: Arc<tokio::sync::Mutex<()>>,
+    ) -> Response {
         let turn = turn.lock_owned().await;
-        let encode = move || {
-            let (_turn, mut text) = (turn, String::new());
-            prometheus_client::encoding::text::encode(&mut text, &self.registry.lock())
-                .map(|()| text)
-        };
-        match tokio::task::spawn_blocking(encode).await {
-            Ok(Ok(text)) => response(StatusCode::OK, OPEN_METRICS, text),
-            _ => response(StatusCode::INTERNAL_SERVER_ERROR, TEXT, "bad metric\n"),
+        let page = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            self.page(shown.as_ref())
+        });
+        match page.await.unwrap_or(Err(BAD_METRIC)) {
+            Ok(text) => response(StatusCode::OK, OPEN_METRICS, text),
+            Err((status, why)) => response(status, TEXT, why),
         }
+    }
+
+    /// One scrape config sends its token to every node, so one that has none ignores it (S-5).
+    fn page(&self, shown: Option<&HeaderValue>) -> Result<String, Refusal> {
+        let token_file = self.token_file.lock().clone();
+        let may_see_names = match shown.zip(token_file) {
+            Some((shown, file)) => {
+                let wanted = format!("Bearer {}", read_token(&file).map_err(|_| NO_TOKEN)?);
+                verify_slices_are_equal(shown.as_bytes(), wanted.as_bytes())
+                    .map_err(|_| WRONG_TOKEN)?;
+                true
+            }
+            None => false,
+        };
+        let mut text = String::new();
+        prometheus_client::encoding::text::encode(&mut text, &self.registry.lock())
+            .map_err(|_| BAD_METRIC)?;
+        Ok(if may_see_names { text } else { without_names(&text) })
     }
 }
 

@@ -55,10 +55,21 @@ pub async fn serve<F: Future<Output = Response> + Send + 'static>(
 /// The body of a page of such a server. It blocks, for up to `timeout` at each step, and fails
 /// unless the answer is 200.
 pub fn get(address: impl ToSocketAddrs, path: &str, timeout: Duration) -> io::Result<String> {
+    get_as(None, address, path, timeout)
+}
+
+/// The same, with a bearer token.
+pub fn get_as(
+    token: Option<&str>,
+    address: impl ToSocketAddrs,
+    path: &str,
+    timeout: Duration,
+) -> io::Result<String> {
+    let header = token.map(|it| format!("Authorization: Bearer {it}\r\n")).unwrap_or_default();
     let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::NotFound)?;
     let mut socket = TcpStream::connect_timeout(&address, timeout)?;
     socket.set_read_timeout(Some(timeout))?;
-    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n{header}\r\n").as_bytes())?;
     match io::read_to_string(socket.take(MAX_PAGE_BYTES))?.split_once("\r\n\r\n") {
         Some((head, body)) if head.split(' ').nth(1) == Some("200") => Ok(body.to_owned()),
         _ => Err(io::Error::other("the answer is not 200")),

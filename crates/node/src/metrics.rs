@@ -1,8 +1,10 @@
 //! The metrics that every node has: its process's, and its memory budget's. And the rules for
 //! labels whose values come from outside.
 
-use std::fmt;
+use std::collections::BTreeMap;
+use std::fmt::{self, Write};
 use std::fs;
+use std::path::Path;
 use std::time::SystemTime;
 
 use keelhaul_mux::Budget;
@@ -12,6 +14,14 @@ use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::{Resource, getrlimit};
+
+use crate::{Error, files, next_start};
+
+/// The labels whose values only a scrape with the token is given.
+const PRIVATE_LABELS: [&str; 2] = ["tenant", "bucket"];
+
+/// A shorter one could be guessed.
+const LEAST_TOKEN_BYTES: usize = 16;
 
 /// How many buckets a node names in its metrics. Each name costs Prometheus a few series a node.
 pub const NAMED_BUCKETS: usize = 256;
@@ -23,6 +33,49 @@ pub const NAMED_TENANTS: usize = 64;
 /// for whatever has no name.
 pub fn is_plain_label(value: &str) -> bool {
     !value.is_empty() && !value.contains(['"', '\\', '\n'])
+}
+
+/// The token that `metrics_token_file` holds.
+pub(crate) fn read_token(file: &Path) -> Result<String, Error> {
+    let token = files::read(file)?.trim().to_owned();
+    if token.len() < LEAST_TOKEN_BYTES || !token.bytes().all(|it| it.is_ascii_graphic()) {
+        return Err(Error::Credentials(format!(
+            "{} must hold one word of {LEAST_TOKEN_BYTES} characters or more",
+            file.display()
+        )));
+    }
+    Ok(token)
+}
+
+/// `page` with the private labels left empty, and the series that are then alike added up. It goes by
+/// the finished text, so that no metric, of any role, can be forgotten.
+pub(crate) fn without_names(page: &str) -> String {
+    let (mut public, mut sums) = (String::with_capacity(page.len()), BTreeMap::<_, f64>::new());
+    for line in page.lines() {
+        if let Some((series, value)) = nameless(line) {
+            *sums.entry(series).or_default() += value;
+            continue;
+        }
+        for (series, sum) in std::mem::take(&mut sums) {
+            _ = writeln!(public, "{series} {sum}");
+        }
+        _ = writeln!(public, "{line}");
+    }
+    public
+}
+
+/// The series and the value of a sample that has a private label.
+fn nameless(line: &str) -> Option<(String, f64)> {
+    let (series, value) = line.rsplit_once(' ').filter(|_| !line.starts_with('#'))?;
+    // No value has a quote, so the pieces are by turns what leads up to a value, and that value.
+    let (mut pieces, mut is_private) = (Vec::from_iter(series.split('"')), false);
+    for [lead, value] in pieces.as_chunks_mut().0 {
+        let label = lead.trim_end_matches('=').rsplit(['{', ',']).next()?;
+        if PRIVATE_LABELS.contains(&label) {
+            (*value, is_private) = ("", true);
+        }
+    }
+    is_private.then(|| (pieces.join("\""), value.parse().unwrap_or_default()))
 }
 
 /// Read when scraped, so that they cost nothing in between.
@@ -84,6 +137,9 @@ impl Basics {
 impl Collector for Basics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_budget(&mut encoder)?;
+        let could_start = ConstGauge::new(i64::from(next_start::obstacle().is_none()));
+        let help = "0 if its config or keys are no longer good for a start";
+        encode(&mut encoder, "keelhaul_could_start", help, could_start)?;
         self.encode_process(&mut encoder)
     }
 }
@@ -101,4 +157,32 @@ fn encode(
     metric: impl EncodeMetric,
 ) -> fmt::Result {
     metric.encode(encoder.encode_descriptor(name, help, None, metric.metric_type())?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn s_5_names_are_left_out_and_the_sums_stay() {
+        let page = r#"# HELP bytes Of a {tenant="x"} 1
+bytes{tenant="a, bucket=} b",bucket="one"} 3
+bytes{tenant="b",bucket="two"} 4
+# TYPE calls counter
+calls{kind="get",tenant="a"} 1
+calls{kind="put",tenant="a"} 2
+calls{kind="get",tenant="b"} 4
+other{kind="tenant"} 5
+# EOF
+"#;
+        let public = r#"# HELP bytes Of a {tenant="x"} 1
+bytes{tenant="",bucket=""} 7
+# TYPE calls counter
+calls{kind="get",tenant=""} 5
+calls{kind="put",tenant=""} 2
+other{kind="tenant"} 5
+# EOF
+"#;
+        assert_eq!(without_names(page), public);
+    }
 }

@@ -1,6 +1,7 @@
 //! What a server shows of itself: its metrics, and whether it serves.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use keelhaul_mux::Budget;
@@ -12,12 +13,12 @@ use crate::endpoint::{self, EndpointState};
 use crate::metrics::Basics;
 use crate::{Error, Role, listen};
 
-/// The last line of `/healthz` and `/readyz`, which tells a node from another program on its port.
+/// The last line of each probe's answer, which tells a node from another program on its port.
 pub fn signature(name: &str, pid: u32) -> String {
     format!("{name}, process {pid}\n")
 }
 
-/// Serves `/metrics`, `/healthz` and `/readyz` until it is dropped.
+/// Serves `/metrics`, `/healthz`, `/servez` and `/readyz` until it is dropped.
 pub struct Monitor {
     name: String,
     state: Arc<EndpointState>,
@@ -39,7 +40,9 @@ impl Monitor {
         {
             let mut registry = state.registry.lock();
             registry.register("keelhaul_node", "Which node this is", info);
-            registry.register("keelhaul_ready", "1 if it serves", state.ready.clone());
+            registry.register("keelhaul_ready", "1 if it serves", state.serving.clone());
+            let help = "1 while it may lack data that it should hold";
+            registry.register("keelhaul_catching_up", help, state.catching_up.clone());
             registry.register_collector(Box::new(Basics::new(budget.clone())));
         }
         let serve = |it| AbortOnDropHandle::new(tokio::spawn(endpoint::serve(it, state.clone())));
@@ -54,12 +57,27 @@ impl Monitor {
 
     /// What it last [said](Self::set_ready).
     pub fn is_ready(&self) -> bool {
-        self.state.ready.get() == 1
+        self.state.serving.get() == 1
     }
 
-    /// Tells `/readyz`, and systemd, whether the server serves.
+    /// Has `/metrics` name tenants and buckets to a scrape that shows what `file` holds.
+    pub(crate) fn show_names_for(&self, file: Option<PathBuf>) {
+        *self.state.token_file.lock() = file;
+    }
+
+    pub(crate) fn is_catching_up(&self) -> bool {
+        self.state.catching_up.get() == 1
+    }
+
+    pub(crate) fn set_catching_up(&self, is_catching_up: bool) {
+        if self.state.catching_up.set(is_catching_up.into()) == 1 && !is_catching_up {
+            tracing::info!(name = self.name, "caught up");
+        }
+    }
+
+    /// Tells `/servez`, `/readyz` and systemd whether the server serves.
     pub fn set_ready(&self, ready: bool) {
-        let was_ready = self.state.ready.set(ready.into()) == 1;
+        let was_ready = self.state.serving.set(ready.into()) == 1;
         if ready && !was_ready {
             tracing::info!(name = self.name, "ready");
             sd_notify::notify(&[sd_notify::NotifyState::Ready]).ok();

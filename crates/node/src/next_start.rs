@@ -24,7 +24,11 @@ pub fn keep_checking(check: impl Fn() -> Result<(), String> + Send + 'static) {
             let had_failed = std::mem::replace(&mut has_failed, failure.is_some());
             // It travels in messages of a limited size.
             let describe = |why| format!("it could not start again: {why:.500}");
-            *OBSTACLE.lock() = failure.filter(|_| had_failed).map(describe);
+            let obstacle = failure.filter(|_| had_failed).map(describe);
+            let earlier = std::mem::replace(&mut *OBSTACLE.lock(), obstacle.clone());
+            if let Some(obstacle) = obstacle.filter(|it| earlier.as_ref() != Some(it)) {
+                tracing::warn!("{obstacle}");
+            }
         }
     };
     if let Err(error) = thread::Builder::new().name("next-start".into()).spawn(repeat) {

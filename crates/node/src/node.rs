@@ -13,7 +13,7 @@ use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Config, Error, Monitor, Peer, Pem, Role, machine, reload};
+use crate::{Config, Error, Monitor, Peer, Pem, Role, machine, metrics, reload};
 
 /// Deep enough for every client of a dead neighbour to arrive at once. The kernel caps it at
 /// `net.core.somaxconn`.
@@ -43,6 +43,7 @@ impl Node {
     pub async fn start(config: &Config, role: Role) -> Result<Self, Error> {
         let pem = Pem::load(config)?;
         let (trust, identity) = credentials(&pem, config, role)?;
+        check_metrics_token(config)?;
         warn_of_open_key(config);
         let rotating = tls::Rotating::new(&trust, identity).map_err(Error::credentials)?;
         // A gateway's clients show tokens instead. Everyone else is called only by nodes.
@@ -64,6 +65,7 @@ impl Node {
         let _trimming = AbortOnDropHandle::new(tokio::spawn(keelhaul_mux::trim_free_pages()));
         let version = env!("CARGO_PKG_VERSION");
         let monitor = start_monitor(config, role, &budget).await?;
+        monitor.show_names_for(config.metrics_token_file.clone().map(|file| file.0));
 
         tracing::info!(%role, name = config.name, generation = config.generation, listen = %config.listen, %memory, tls_records = ?config.tls_records, version, "starting");
         let config = config.clone();
@@ -82,6 +84,7 @@ impl Node {
     /// Fails if a start would refuse the credentials that `config` names.
     pub fn check_credentials(config: &Config, role: Role) -> Result<(), Error> {
         let (trust, identity) = credentials(&Pem::load(config)?, config, role)?;
+        check_metrics_token(config)?;
         tls::Rotating::new(&trust, identity).map(drop).map_err(Error::credentials)
     }
 
@@ -130,7 +133,18 @@ impl Node {
         self.0.monitor.is_ready()
     }
 
-    /// Tells `/readyz`, and systemd, whether the node serves.
+    /// What it last [said](Self::set_catching_up).
+    pub fn is_catching_up(&self) -> bool {
+        self.0.monitor.is_catching_up()
+    }
+
+    /// While this is set, `/readyz` fails though the node serves: that it is ready is taken as leave
+    /// to stop the next one.
+    pub fn set_catching_up(&self, is_catching_up: bool) {
+        self.0.monitor.set_catching_up(is_catching_up);
+    }
+
+    /// Tells `/servez`, `/readyz` and systemd whether the node serves.
     pub fn set_ready(&self, ready: bool) {
         self.0.monitor.set_ready(ready);
     }
@@ -161,6 +175,10 @@ fn credentials(
         Error::Credentials(format!("{certificate} is not good by {ca}: {error}"))
     })?;
     Ok((trust, identity))
+}
+
+fn check_metrics_token(config: &Config) -> Result<(), Error> {
+    config.metrics_token_file.iter().try_for_each(|file| metrics::read_token(file).map(drop))
 }
 
 fn warn_of_open_key(config: &Config) {

@@ -182,6 +182,7 @@ impl Authority {
             key: dir.join(format!("{name}.key")).into(),
             memory: None,
             threads: None,
+            metrics_token_file: None,
             tls_records: Default::default(),
         })
     }

@@ -66,9 +66,9 @@ pub struct NodeStatus {
 }
 
 impl NodeStatus {
-    /// Whether it says that it serves.
+    /// Whether it says that it serves, though it may have yet to catch up.
     pub fn is_ready(&self) -> bool {
-        self.get("/readyz").is_some()
+        self.get("/readyz").or_else(|| self.get("/servez")).is_some()
     }
 
     /// As [`Cluster::metric`], or `None` if it does not answer.
@@ -87,7 +87,9 @@ impl NodeStatus {
     }
 
     fn get(&self, path: &str) -> Option<String> {
-        http_get(self.metrics.split('/').nth(2)?, path)
+        let token = std::fs::read_to_string(self.log.with_file_name("metrics.token")).ok();
+        let (token, address) = (token.as_deref().map(str::trim), self.metrics.split('/').nth(2)?);
+        keelhaul_node::http::get_as(token, address, path, TIMEOUT).ok()
     }
 }
 

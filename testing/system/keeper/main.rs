@@ -13,6 +13,7 @@ mod lost_uploads;
 mod mistakes;
 mod placement;
 mod progress;
+mod readiness;
 mod repair;
 mod report;
 mod restarts;

@@ -49,6 +49,7 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
             "#quota",
             "#forget_keys_after",
             "#token_file",
+            "#metrics_token_file",
             "#tls_certificate",
             "#tls_key",
         ]

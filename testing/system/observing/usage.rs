@@ -1,6 +1,6 @@
 //! The metrics say what each bucket holds, and what it has served.
 
-use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_lab::{Cluster, http_get, wait_until};
 
 #[test]
 fn each_buckets_traffic_and_contents_are_counted() {
@@ -44,4 +44,16 @@ fn each_buckets_traffic_and_contents_are_counted() {
     });
     cluster.run(&["rm", "kh://proxies/a"]);
     wait_until("an empty bucket has no figures", || stored("proxies") == [0, 0]);
+
+    // A scrape with no token has the sums, and no name (S-5). One with a wrong token has nothing.
+    let mut pages = String::new();
+    for node in cluster.nodes() {
+        let address = node.metrics.split('/').nth(2).unwrap();
+        pages += &http_get(address, "/metrics").unwrap();
+        let patience = std::time::Duration::from_secs(60);
+        let guess = keelhaul_node::http::get_as(Some("guess"), address, "/metrics", patience);
+        assert!(!guess.is_ok_and(|page| page.contains("keelhaul_bucket_")));
+    }
+    assert!(!["masters", "proxies", "\"default\""].iter().any(|name| pages.contains(name)));
+    assert!(pages.contains("keelhaul_bucket_uploaded_bytes_total{tenant=\"\",bucket=\"\"} 200000\n"));
 }

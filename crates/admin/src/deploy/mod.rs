@@ -8,6 +8,7 @@
 //! DIR/roster.json             which nodes there are, for `keelhaul admin apply`
 //! DIR/ledger.json             the generation, and all nodes that may have data, for `keelhaul recover`
 //! DIR/targets.json            where their metrics are, for Prometheus
+//! DIR/metrics.token           what Prometheus shows, to be given the names of tenants and buckets
 //! DIR/nodes/NAME/             all that one node needs; copy it to that node's machine
 //! ```
 
@@ -45,6 +46,7 @@ const OWNER_TOKEN_LIFETIME: Duration = Duration::from_secs(10 * 365 * 86_400);
 const OWNER: &str = "owner";
 
 const ROSTER: &str = "roster.json";
+const METRICS_TOKEN: &str = "metrics.token";
 
 /// The folder of the node called `name`.
 pub fn node_dir(dir: &Path, name: &str) -> PathBuf {
@@ -129,6 +131,7 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
     // Before any config has its revision, so that no two rosters share one.
     update(&dir.join(ROSTER), &(serde_json::to_string_pretty(&roster)? + "\n"))?;
     write_client_config(topology, dir)?;
+    let metrics_token = metrics_token(dir)?;
     for (node, config) in topology.nodes.iter().zip(configs) {
         let folder = node_dir(dir, &node.name);
         if node.s3_port.is_some() {
@@ -144,10 +147,23 @@ pub fn generate(topology: &Topology, dir: &Path, shards: Shards) -> anyhow::Resu
         if node.role == Role::Gateway {
             update(&folder.join("token.pub"), &files::read(&dir.join("token.pub"))?)?;
         }
+        let token_file = folder.join(METRICS_TOKEN);
+        if node.names_tenants() && !files::read(&token_file).is_ok_and(|it| it == metrics_token) {
+            files::write_private(&token_file, &metrics_token)?;
+        }
         update(&config_path(dir, &node.name), &config)?;
     }
     update(&dir.join("targets.json"), &format!("{:#}\n", render::scrape_targets(topology)))?;
     Ok(())
+}
+
+/// Makes one if there is none, so to remove its file is to replace it.
+fn metrics_token(dir: &Path) -> anyhow::Result<String> {
+    let path = dir.join(METRICS_TOKEN);
+    if !path.exists() {
+        files::write_private(&path, &format!("{:032x}\n", rand::random::<u128>()))?;
+    }
+    Ok(files::read(&path)?)
 }
 
 /// Records a new generation, and then puts it in the config of every node that has a folder in `dir`.

@@ -11,7 +11,7 @@ use keelhaul_node::{CatalogConfig, Config, ConfigPath, Role, config};
 use keelhaul_shard::MemberConfig;
 use toml::{Table, Value};
 
-use super::{Node, Topology};
+use super::{METRICS_TOKEN, Node, Topology};
 
 const HEADER: &str = "# Generated from the cluster's topology file. Make changes there.\n\n";
 
@@ -90,6 +90,7 @@ fn defaults(
         generation,
         listen: machine.bind(node.port),
         metrics: Some(machine.bind(node.metrics_port())),
+        metrics_token_file: node.names_tenants().then(|| ConfigPath(METRICS_TOKEN.into())),
         ca: ConfigPath("ca.pem".into()),
         certificate: ConfigPath("node.pem".into()),
         key: ConfigPath("node.key".into()),

@@ -150,6 +150,11 @@ impl Node {
         self.port + 1
     }
 
+    /// Whether its metrics can name tenants and buckets, so that it needs the token for those.
+    pub(super) fn names_tenants(&self) -> bool {
+        matches!(self.role, Role::Gateway | Role::Keeper)
+    }
+
     /// Relative to the node's folder.
     pub fn data_dir(&self) -> PathBuf {
         self.data_dir.clone().unwrap_or_else(|| "data".into())

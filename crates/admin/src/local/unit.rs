@@ -285,8 +285,9 @@ impl Unit {
         self.pid.pid().map(drop).ok_or_else(|| self.failure("stopped"))
     }
 
+    /// Whether it serves. A storage node may take days more to catch up.
     pub(super) fn is_ready(&self) -> bool {
-        self.answers("/readyz")
+        self.answers("/servez")
     }
 
     /// The answer of another program that has the port does not count.

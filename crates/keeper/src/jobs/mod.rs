@@ -7,6 +7,7 @@ mod describe;
 mod expiry;
 mod grace;
 mod group_repair;
+mod health;
 mod mirrors;
 mod multipart;
 mod place;
@@ -48,9 +49,11 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, place::Placement::new(observations.clone())),
         run(keeper, audit::Audit::new(observations.clone())),
         run(keeper, audit::GroupAudit::new(observations.clone())),
+        run(keeper, health::CatchUp(observations.clone())),
         run(keeper, progress::Progress::new(observations.clone())),
         run(keeper, recount::Recount::new(keeper, observations.clone())),
         run(keeper, repair::Repair::new(observations)),
+        run(keeper, health::Verdict),
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),
         run(keeper, grace::AnnounceGrace),

@@ -10,7 +10,7 @@ mod capacity;
 mod machines;
 mod moves;
 mod obstacles;
-mod short;
+pub(crate) mod short;
 mod standing;
 mod storage_links;
 mod usage;
@@ -65,6 +65,11 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
         }
         sleep(ROUND / 5).await;
     }
+}
+
+/// The verdict of a report that waits for no audit.
+pub(crate) async fn is_healthy(keeper: &Keeper) -> bool {
+    make_now(keeper).await.0.healthy
 }
 
 /// Gives the report, and that of its problems which says that an audit has yet to end.
@@ -203,7 +208,7 @@ async fn check_chunks(keeper: &Keeper, survey: &Survey, problems: &mut Vec<Strin
     let is_crowded =
         |id: GroupId| crowded > 0 && domains.crowded(&map.groups[id.index()]).next().is_some();
     let doubtful = survey.groups_where(|id| !settled[id.index()] || is_crowded(id));
-    let (short, unverified) = short::count(keeper, &domains, &doubtful, !problems.is_empty()).await;
+    let (short, unverified) = short::count(keeper, &domains, survey, &doubtful, !problems.is_empty()).await;
     if short > 0 {
         problems.push(format!("{short} chunks are short of copies or pieces"));
         let stalled = map.storage_nodes.iter().filter(|node| node.stalled);

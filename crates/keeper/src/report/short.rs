@@ -10,14 +10,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
-use keelhaul_model::chunk::GroupDigest;
+use keelhaul_model::chunk::{GroupDigest, Health};
 use keelhaul_model::column::Holder;
 use keelhaul_model::now_ms;
 use tokio::time::{Instant, timeout_at};
 
 use crate::compare::{self, Comparison};
 use crate::domains::Domains;
-use crate::survey::{GroupSurvey, agree, ids};
+use crate::survey::{GroupSurvey, Survey, agree, ids};
 use crate::timers::{REQUEST_TIMEOUT, ROUND};
 use crate::walk::Copies;
 use crate::{Error, Keeper};
@@ -43,12 +43,14 @@ const SUSPECTS_PER_STEP: usize = 32;
 pub(super) async fn count(
     keeper: &Keeper,
     domains: &Domains,
+    survey: &Survey,
     group_surveys: &[GroupSurvey],
     is_unhealthy: bool,
 ) -> (u64, usize) {
     let (started, is_unhealthy) = (Instant::now(), is_unhealthy.into());
     let counter = &Counter { keeper, domains, started, is_unhealthy };
     let count = async |group_survey| {
+        let group_survey = &without_failing_strays(survey, group_survey);
         let estimate = estimate_short(domains, group_survey);
         let listing = counter.list_short(group_survey, estimate);
         match timeout_at(started + REQUEST_TIMEOUT + REQUEST_TIMEOUT / 2, listing).await {
@@ -59,6 +61,30 @@ pub(super) async fn count(
     let counts: Vec<_> = group_surveys.iter().map(count).collect();
     let counts = futures::stream::iter(counts).buffer_unordered(PARALLEL_GROUPS);
     counts.fold((0, 0), async |sum, count| (sum.0 + count.0, sum.1 + count.1)).await
+}
+
+/// Whether enough of a group's nodes have answered to show all its chunks, and none of those is short.
+pub(crate) async fn is_whole(
+    keeper: &Keeper,
+    domains: &Domains,
+    survey: &Survey,
+    group: &GroupSurvey,
+) -> bool {
+    // A node that is being refilled would otherwise be listed every second.
+    let is_far_behind =
+        || estimate_short(domains, &without_failing_strays(survey, group)) > MAX_GAP_TO_LIST;
+    group.can_finish_move()
+        && !is_far_behind()
+        && count(keeper, domains, survey, std::slice::from_ref(group), false).await == (0, 0)
+}
+
+/// A failing disk can neither drop a group that has left it, nor delete its garbage, nor say what
+/// its chunks are. So what it has beyond the group's own nodes shows nothing.
+fn without_failing_strays(survey: &Survey, group: &GroupSurvey) -> GroupSurvey {
+    let is_failing = |node| survey.status(node).is_some_and(|it| it.health() == Health::Failing);
+    let mut group = group.clone();
+    group.strays.retain(|(holder, _)| !is_failing(holder.node));
+    group
 }
 
 /// What the groups of one report share.
@@ -201,6 +227,7 @@ fn estimate_short(domains: &Domains, group_survey: &GroupSurvey) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use keelhaul_model::chunk::NodeStatus;
     use keelhaul_model::cluster::Group;
     use keelhaul_model::{Epoch, GroupId, NodeId};
 
@@ -237,6 +264,24 @@ mod tests {
             )
         };
         assert_eq!((short_with(NodeId(6)), short_with(NodeId(4))), (0, 9));
+    }
+
+    #[test]
+    fn p1_h_garbage_on_a_failing_disk_that_has_left_a_group_is_not_short() {
+        let mut map = placement::first_map("c", &roster(4, 4)).unwrap();
+        map.groups = vec![Group { members: [1, 2, 3].map(NodeId).into(), ..Group::default() }];
+        let short_beside = |health: Health| {
+            let holds = |chunks, health: Health| {
+                let digests = vec![GroupDigest { chunks, ..GroupDigest::default() }];
+                Ok(NodeStatus { digests, health: health.into(), ..NodeStatus::default() })
+            };
+            let members = (1..=3).map(|node| (NodeId(node), holds(10, Health::Good)));
+            let statuses = members.chain([(NodeId(4), holds(500, health))]).collect();
+            let survey = Survey { map: map.clone().into(), statuses };
+            let group = without_failing_strays(&survey, &survey.unsettled_groups()[0]);
+            estimate_short(&Domains::of(&map), &group)
+        };
+        assert_eq!([Health::Failing, Health::Good].map(short_beside), [0, 490]);
     }
 
     #[test]

@@ -95,6 +95,9 @@ impl StorageService {
     }
 
     async fn status(&self, request: Status) -> Result<NodeStatus, Error> {
+        if request.caught_up == self.incarnation {
+            self.node.set_catching_up(false);
+        }
         let mut digests = Vec::new();
         if request.digests {
             let skipped_ms = request.skip_from_ms..request.skip_to_ms;
@@ -108,6 +111,7 @@ impl StorageService {
         let boot_id = keelhaul_node::machine::boot_id().into();
         let status = NodeStatus {
             incarnation,
+            is_catching_up: self.node.is_catching_up(),
             load,
             boot_id,
             start_obstacle: keelhaul_node::next_start::obstacle(),

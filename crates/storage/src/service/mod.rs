@@ -79,6 +79,7 @@ pub(crate) struct StorageService {
     /// These are apart, or a small request would wait at every step for a round of everyone's
     /// encrypting and copying.
     bulk_threads: LinkThreads,
+    node: Node,
     name: String,
     store: Arc<Store>,
     latest: Mutex<Latest>,
@@ -111,10 +112,13 @@ impl StorageService {
         catalog: Option<Catalog>,
         stop: &Shutdown,
     ) -> Self {
+        // It cannot tell whether its disk is new, or an old copy, or what it has missed.
+        node.set_catching_up(true);
         Self {
             small_threads: LinkThreads::new("small", stop.clone()),
             bulk_threads: LinkThreads::for_bulk("bulk", stop.clone()),
             metrics: node.register(|registry| Metrics::register(registry, &store)),
+            node: node.clone(),
             name: node.name().to_owned(),
             store,
             latest: Mutex::new(Latest::new(node.budget())),

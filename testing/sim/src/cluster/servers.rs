@@ -51,6 +51,7 @@ impl Server {
             generation,
             listen: machine.address(),
             metrics: None,
+            metrics_token_file: None,
             ca: credentials.path("ca.pem").into(),
             certificate,
             key,

@@ -1,0 +1,93 @@
+//! Says over HTTP when the next node may be stopped: in the keeper's metrics for the whole cluster, and
+//! in each storage node's `/readyz` for the groups that it has.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keelhaul_model::NodeId;
+use keelhaul_model::chunk::Status;
+use keelhaul_model::cluster::Group;
+use tokio::time::Instant;
+
+use super::Job;
+use super::watch::Observations;
+use crate::domains::Domains;
+use crate::report::{self, short};
+use crate::survey::{GroupSurvey, Survey};
+use crate::{Error, Keeper};
+
+/// About as often as Prometheus asks.
+const VERDICT_EVERY: Duration = Duration::from_secs(15);
+
+/// Keeps the metric `healthy` as `keelhaul admin status` would say it.
+pub(super) struct Verdict;
+
+impl Job for Verdict {
+    const NAME: &str = "verdict";
+
+    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        // A report asks every node, so in a large cluster it is made more seldom.
+        let began = Instant::now();
+        let is_healthy = report::is_healthy(keeper).await;
+        keeper.metrics.healthy.set(is_healthy.into());
+        Ok(VERDICT_EVERY.max(4 * began.elapsed()))
+    }
+}
+
+/// Tells each storage node that has started when no chunk of its groups is short any more.
+pub(super) struct CatchUp(pub(super) Observations);
+
+impl Job for CatchUp {
+    const NAME: &str = "catch_up";
+
+    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        let observation = self.0.next().await;
+        let mut nodes = catching_up(&observation.survey);
+        if !nodes.is_empty() {
+            keep_whole(keeper, &observation.survey, observation.unsettled_groups(), &mut nodes)
+                .await;
+        }
+        if nodes.is_empty() {
+            return Ok(Duration::ZERO);
+        }
+        // That survey cost nothing, but it leaves out the latest uploads.
+        let everything = Status { digests: true, ..Status::default() };
+        let survey = Survey::take(&keeper.storage, keeper.map(), &everything).await;
+        nodes = &nodes & &catching_up(&survey);
+        keep_whole(keeper, &survey, &survey.unsettled_groups(), &mut nodes).await;
+        let tell = nodes.into_iter().filter_map(|node| {
+            let caught_up = survey.status(node)?.incarnation;
+            Some(keeper.storage.status(node, Status { caught_up, ..Status::default() }))
+        });
+        // One that does not hear it is still catching up at the next pass.
+        join_all(tell).await;
+        Ok(Duration::ZERO)
+    }
+}
+
+fn catching_up(survey: &Survey) -> BTreeSet<NodeId> {
+    let nodes = survey.statuses.keys().copied();
+    nodes.filter(|node| survey.status(*node).is_some_and(|it| it.is_catching_up)).collect()
+}
+
+/// Takes out of `nodes` those that have a part in a group which is short, or of which too few nodes
+/// have answered to show all its chunks.
+async fn keep_whole(
+    keeper: &Keeper,
+    survey: &Survey,
+    unsettled: &[GroupSurvey],
+    nodes: &mut BTreeSet<NodeId>,
+) {
+    fn parts(group: &Group) -> impl Iterator<Item = &NodeId> {
+        group.members.iter().chain(&group.leavers)
+    }
+    let domains = Domains::of(&survey.map);
+    for group in unsettled {
+        let is_awaited = parts(&group.group).any(|node| nodes.contains(node));
+        if is_awaited && !short::is_whole(keeper, &domains, survey, group).await {
+            parts(&group.group).for_each(|node| _ = nodes.remove(node));
+        }
+    }
+}

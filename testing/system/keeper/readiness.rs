@@ -1,0 +1,61 @@
+//! A storage node's `/readyz`, and the metric `healthy`, are leave to stop the next node.
+
+use std::fs;
+
+use keelhaul_lab::{Cluster, wait_until};
+
+fn is_ready(cluster: &Cluster, node: &str) -> bool {
+    cluster.get(node, "/readyz").is_some()
+}
+
+fn empty(cluster: &Cluster, node: &str) {
+    cluster.kill(node);
+    fs::remove_dir_all(cluster.node(node).data_dir).unwrap();
+    cluster.start_node(node);
+    wait_until("it serves", || cluster.node(node).is_ready());
+}
+
+fn of_keepers(cluster: &Cluster, metric: &str) -> f64 {
+    cluster.names("keeper").iter().filter_map(|it| cluster.node(it).metric(metric)).sum()
+}
+
+/// A cluster of three disks with one object, and the file that it was put from.
+fn holding_a_master() -> (Cluster, Vec<u8>) {
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).start();
+    let (file, master) = (cluster.dir().join("master"), b"a master ".repeat(1 << 20));
+    fs::write(&file, &master).unwrap();
+    cluster.run(&["mb", "kh://video"]);
+    cluster.run(&["cp", file.to_str().unwrap(), "kh://video/master"]);
+    cluster.wait_healthy();
+    (cluster, master)
+}
+
+#[test]
+fn p1_h_disks_that_are_replaced_in_turn_by_readyz_lose_nothing() {
+    let (cluster, master) = holding_a_master();
+    let chunks = |node: &str| cluster.metric(node, "keelhaul_storage_chunks");
+    for node in cluster.names("storage") {
+        let held = chunks(&node);
+        empty(&cluster, &node);
+        wait_until("it is ready", || is_ready(&cluster, &node));
+        assert!(held > 0.0 && chunks(&node) >= held, "{node} is ready before it is refilled");
+    }
+    assert!(cluster.command().args(["cat", "kh://video/master"]).output().unwrap().stdout == master);
+}
+
+#[test]
+fn p1_h_an_empty_disk_is_not_ready_while_the_others_cannot_say_what_it_lacks() {
+    let (cluster, _) = holding_a_master();
+    let others = ["storage-1", "storage-2"];
+    others.iter().for_each(|node| cluster.kill(node));
+    empty(&cluster, "storage-0");
+    let passes = || of_keepers(&cluster, r#"keelhaul_keeper_passes_total{task="catch_up"}"#);
+    let earlier = passes();
+    wait_until("the keeper has looked", || passes() >= earlier + 3.0);
+    assert!(!is_ready(&cluster, "storage-0") && cluster.get("storage-0", "/healthz").is_some());
+    wait_until("it is not healthy", || of_keepers(&cluster, "keelhaul_keeper_healthy") == 0.0);
+
+    cluster.start_all();
+    wait_until("it is ready", || is_ready(&cluster, "storage-0"));
+    wait_until("it is healthy", || of_keepers(&cluster, "keelhaul_keeper_healthy") == 1.0);
+}
