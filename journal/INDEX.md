@@ -739,6 +739,7 @@
 - [Nodes that the keeper could not reach were given up, and `apply` succeeded](bugs/live-nodes-are-given-up.md).
 - [A lost kept version was reported as its sound object](bugs/lost-kept-version-blames-its-object.md).
 - [Announced maintenance ended at the wrong time, or passed to another node](bugs/maintenance-ends-by-a-wrong-clock.md).
+- [The metrics named every tenant's buckets to anyone](bugs/metrics-named-every-bucket.md).
 - [Drains and repairs waited for what could never come](bugs/moves-wait-for-what-cannot-come.md).
 - [A new cluster was unhealthy for its first second](bugs/new-cluster-is-unhealthy-for-a-second.md).
 - [A new leader gave groups to a disk that kept failing](bugs/new-leader-forgets-a-broken-disk.md).
@@ -749,6 +750,7 @@
 - [A disk whose scrub was overdue, or that had been away, counted as sound](bugs/overdue-scrub-counts-as-sound.md).
 - [A power cut during a change of nodes gave up nodes that were never dead](bugs/power-cut-gives-up-live-nodes.md).
 - [A disk that had turned read-only could not be read, and stopped repair](bugs/read-only-disk-blocks-repair.md).
+- [A storage node was ready before it was safe to stop the next](bugs/ready-before-it-is-safe.md).
 - [A disk that had recovered was not used to make up a lost copy](bugs/recovered-disk-is-not-used-for-repair.md).
 - [Refused uploads kept a full server full](bugs/refused-uploads-keep-a-full-server-full.md).
 - [Repair deleted the last readable copy before it had written the new one](bugs/repair-deletes-the-last-copy.md).
@@ -760,6 +762,7 @@
 - [A returning node's damaged copies replaced good ones](bugs/returning-node-replaces-good-copies.md).
 - [The scrub missed damage under the page cache, and came late to new chunks](bugs/scrub-misses-cached-and-new-chunks.md).
 - [Under fast writes the scrubber never left its first group](bugs/scrubber-chases-new-chunks.md).
+- [Settings that were taken for others, and a count that never fell](bugs/settings-taken-for-others.md).
 - [A disk that had long gone unread counted as sound at once](bugs/shelved-disk-counts-as-sound.md).
 - [A short drain mixed the classes for good](bugs/short-drain-mixes-the-classes.md).
 - [A `.small` file that was cut short still counted as good copies](bugs/short-segment-passes-the-audit.md).

@@ -1,6 +1,6 @@
 # The status was healthy though a node could not start again
 
-**Status:** narrowed. Some cases are open, and no fix for them has been tried.
+**Status:** fixed for the nodes that the status lists. Separate fronts and mirrors show it only in their metrics.
 
 **Found by** a review of what health rests on.
 
@@ -12,11 +12,14 @@
 status. S3 fronts and mirrors are not in the status, and `keelhaul serve` is not checked.
 
 An independent test of that fix found that it left out part of `--check`: a gateway's `[s3]` with its keys, its own limits, and everyone's
-`catalog.endpoints`. The two now share their code. The certificate of a gateway's S3 front, and whether `cluster_id` and a member's `shard` are the disk's, are still not checked.
+`catalog.endpoints`. Each role now has one loader, which a start, `--check` and the repeated check all call, so they cannot drift apart again.
+What a start holds against the disk (`cluster_id`, `generation`, `shard`) is held against the running config, which the disk has accepted.
+
+Fronts and mirrors run the check too, and export `keelhaul_could_start`, which has an alert and stops `cluster restart`. To list them in the status, a keeper
+would have to know them, and they are clients of the cluster, often one on each transcoder. That was not built.
 
 **Cost.** A thread that sleeps, in each server.
 
 **Test.** `p1_h_a_node_that_could_not_start_again_is_named`, `p1_h_a_node_whose_settings_a_start_would_refuse_is_named`.
-[The script](../../testing/known-bugs/guarantees/healthy-though-a-node-could-not-start-again.py) of what is left is expected to fail. It has a wrong `cluster_id`.
 
 **Topic:** In the keeper and storage.

@@ -6,13 +6,16 @@
 
 **Cause.** 48 MiB were taken from any `node.memory` of 64 MiB or more, and nothing from less. So all from 64 to 110 MiB had a smaller budget than 63.
 
-**Fix.** The program is paid for only out of what is above 64 MiB. Up to there the budget is what it always was, from 64 to 112 MiB it is 64 MiB, and then it grows again.
+**First fix.** The program was paid for only out of what was above 64 MiB. That kept every config working, but a gateway under 112 MiB held more than its memory, storage nodes
+and keepers paid nothing, and the gateway's test had to be loosened from 80 to 112 MiB.
 
-**Cost.** A gateway of 64 MiB can again hold more than that, as the earlier entry's table shows, and warns when it starts. It cannot be otherwise: beside 42 MiB of program it would
-have 22 for streams, and a gateway of 63 has long carried loads that take 32. A floor of 16 MiB would keep it within its memory, and would break every working config from 17 to 63 MiB.
+**Fix.** One rule for every node: the budget is `node.memory` less 48 MiB, and less than 80 MiB is refused (64 for a catalog member). A floor of 64 was rejected, since a
+budget of 16 MiB is what failed above. `generate` raises a smaller setting to the floor, with a warning. To add 48 MiB to it instead would have kept its budget, but 63 would again
+have carried more than 80.
 
-Storage nodes, keepers and separate fronts still take nothing off. For a storage node that would shrink the room for an index which it may have filled.
+**Cost.** A storage node's index has a share of a budget that is 48 MiB smaller, unless its memory is raised, as `generate` does for the shares that it works out.
+A separate front's `memory` is still a client's budget, for bodies only: documented commands give it 16 MiB, and it does not bound the front's connections either.
 
-**Test.** `more_memory_never_gives_a_gateway_a_smaller_budget`. `p5_l_a_gateways_whole_process_stays_within_its_memory` now has 112 MiB, the least for which that is promised.
+**Test.** `p5_l_every_role_pays_for_its_program_or_is_refused`, `more_memory_never_gives_a_gateway_a_smaller_budget`. `p5_l_a_gateways_whole_process_stays_within_its_memory` has 80 MiB again.
 
 **Topic:** In gateways and the S3 front.

@@ -3,6 +3,7 @@ package keelhaul
 import (
 	"cmp"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -83,12 +84,12 @@ func readConfig(path string) (Config, error) {
 	if file.CA == "" {
 		return Config{}, errors.New("ca is missing")
 	}
-	if !filepath.IsAbs(file.CA) {
-		file.CA = filepath.Join(filepath.Dir(path), file.CA)
+	if file.CA, err = beside(path, file.CA); err != nil {
+		return Config{}, err
 	}
 	if file.TokenFile != "" {
-		if !filepath.IsAbs(file.TokenFile) {
-			file.TokenFile = filepath.Join(filepath.Dir(path), file.TokenFile)
+		if file.TokenFile, err = beside(path, file.TokenFile); err != nil {
+			return Config{}, err
 		}
 		if file.Token, err = readToken(file.TokenFile); err != nil {
 			return Config{}, err
@@ -134,12 +135,47 @@ func (c *Config) latestToken() string {
 
 // latestRoots is what to trust on the next dial.
 func (c *Config) latestRoots(first *x509.CertPool) *x509.CertPool {
-	if roots := x509.NewCertPool(); c.caAsRead == string(c.CA) {
-		if text, err := os.ReadFile(c.caFile); err == nil && roots.AppendCertsFromPEM(text) {
+	if text, err := os.ReadFile(c.caFile); err == nil && c.caAsRead == string(c.CA) {
+		if roots, err := parseRoots(text); err == nil {
 			return roots
 		}
 	}
 	return first
+}
+
+// parseRoots reads every certificate of a bundle, or fails. AppendCertsFromPEM would pass over
+// those that it cannot read, as when two files were joined with no newline between.
+func parseRoots(text []byte) (*x509.CertPool, error) {
+	roots, found := x509.NewCertPool(), 0
+	for block, rest := pem.Decode(text); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == "CERTIFICATE" {
+			certificate, err := x509.ParseCertificate(block.Bytes)
+			if err != nil {
+				return nil, err
+			}
+			roots.AddCert(certificate)
+			found++
+		}
+	}
+	// Each has a first line and a last, and either shows that it is there.
+	if 2*found < strings.Count(string(text), "CERTIFICATE-----") {
+		return nil, errors.New("a certificate cannot be read; each must begin on a line of its own")
+	}
+	if found == 0 {
+		return nil, errors.New("it holds no certificate")
+	}
+	return roots, nil
+}
+
+// beside resolves a path that the config file names.
+func beside(config, path string) (string, error) {
+	if strings.HasPrefix(path, "~") {
+		return "", fmt.Errorf("%q begins with ~, which only a shell expands: write the whole path, or begin it with ./", path)
+	}
+	if filepath.IsAbs(path) {
+		return path, nil
+	}
+	return filepath.Join(filepath.Dir(config), path), nil
 }
 
 // complete fills in the defaults, checks the result, and parses the CA.
@@ -148,9 +184,9 @@ func (c *Config) complete() (*x509.CertPool, error) {
 	if err := c.check(); err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(c.CA) {
-		return nil, errors.New("the CA holds no certificate")
+	roots, err := parseRoots(c.CA)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", cmp.Or(c.caFile, "the CA"), err)
 	}
 	return roots, nil
 }

@@ -49,7 +49,7 @@ class OwnGateway(RawCase):
         config = self.front.keys_file.with_name("config.toml")
         run("keelhaul", "gateway", "--config", config, "--check")
         with self.assertRaisesRegex(AssertionError, "s3.memory.* it needs 48MiB"):
-            run("keelhaul", "gateway", "--config", config, "--check", "--set=node.memory=64MiB")
+            run("keelhaul", "gateway", "--config", config, "--check", "--set=s3.memory=32MiB")
 
         run("keelhaul", "cluster", "add", self.home, "gateway", "--no-wait")
         status = json.loads(run("keelhaul", "cluster", "status", self.home, "--json"))

@@ -98,6 +98,9 @@ impl Config {
         let text = std::fs::read_to_string(path).map_err(|error| invalid_file(path, error))?;
         let mut config: Self = parse_secret_toml(&text).map_err(|it| invalid_file(path, it))?;
         config.problem().map_or(Ok(()), |problem| Err(invalid_file(path, problem)))?;
+        for named in config.token_file.iter().chain([&config.ca]) {
+            keelhaul_model::path::check(named).map_err(|problem| invalid_file(path, problem))?;
+        }
         // Both files are read again later, perhaps from another working directory.
         let whole_path = std::path::absolute(path).map_err(|error| invalid_file(path, error))?;
         let folder = whole_path.parent().unwrap_or(Path::new(""));
@@ -220,6 +223,12 @@ mod tests {
         assert_eq!(config.ca, folder.join("ca.pem"));
         assert_eq!((config.memory, config.timeout), (8 << 20, Duration::from_millis(250)));
         assert!(!format!("{config:?}").contains("secret"));
+    }
+
+    #[test]
+    fn a_path_that_begins_with_a_tilde_is_refused() {
+        let error = load("token_file = '~/token'").unwrap_err();
+        assert!(error.to_string().contains("only a shell"), "{error}");
     }
 
     #[test]

@@ -1,7 +1,6 @@
 //! The gateway's config file.
 
 use keelhaul_model::units::{Size, Time};
-use keelhaul_node::machine::{self, PROGRAM_MEMORY};
 use keelhaul_node::{CatalogConfig, ConfigPath};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
@@ -64,19 +63,6 @@ impl Config {
             s3: None,
             encrypted_disks: false,
         }
-    }
-
-    /// The config for a gateway that has a process to itself, whose `node.memory` must also pay for the
-    /// program (P5.l). Configs with too little for that have been valid, and so still start.
-    #[must_use]
-    pub fn less_program(mut self) -> Self {
-        let memory = self.node.memory.unwrap_or_else(machine::default_budget);
-        let budget = machine::gateway_budget(memory);
-        if let excess @ 1.. = PROGRAM_MEMORY.0 - (memory.0 - budget.0) {
-            tracing::warn!("{} of the program come on top of its {memory}", Size(excess));
-        }
-        self.node.memory = Some(budget);
-        self
     }
 
     /// Says what is wrong with it, if anything.

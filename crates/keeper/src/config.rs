@@ -49,7 +49,7 @@ pub struct Config {
     /// recognised. Default: 24 hours.
     #[serde(default = "seconds::<86_400>")]
     pub retention: Time,
-    /// How long a key that an application chose is remembered, if `retention` is less. Setting it bounds the
+    /// How long a key that an application chose is remembered, which cannot be less than `retention`. Setting it bounds the
     /// catalog's growth, and lets a later retry be applied again (journal/bugs/chosen-key-is-forgotten.md).
     /// Default: for ever.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -76,6 +76,18 @@ pub struct Config {
 }
 
 impl Config {
+    /// Says what is wrong with it, as far as the types do not.
+    pub fn check(&self) -> Result<(), String> {
+        match self.forget_keys_after {
+            Some(time) if time.0 < self.retention.0 => Err(format!(
+                "`forget_keys_after` is {time}, but keys are kept for `retention` at least, which is \
+                 {}; leave it out to keep them for good",
+                self.retention
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Spinning sources are bound by their seeks, to about 130 MB/s for one group.
     pub(crate) fn repair_rate_for(&self, is_spinning: bool) -> Rate {
         self.repair_rate.unwrap_or(Rate(if is_spinning { 200_000_000 } else { 100_000_000 }))

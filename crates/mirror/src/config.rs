@@ -32,6 +32,7 @@ pub struct ConfigFile {
     #[serde(default = "connections")]
     pub connections: usize,
     /// Worker threads.
+    #[serde(default, deserialize_with = "keelhaul_node::config::threads")]
     pub threads: Option<usize>,
 }
 

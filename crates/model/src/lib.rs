@@ -17,6 +17,7 @@ pub mod mirror;
 mod name_hash;
 pub mod note;
 mod part_set;
+pub mod path;
 mod priority;
 pub mod proto;
 mod retry_budget;

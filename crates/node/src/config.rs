@@ -2,6 +2,7 @@
 
 use std::cell::RefCell;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
@@ -11,7 +12,7 @@ use keelhaul_mux::tls::RecordLayer;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::{Error, files};
+use crate::{Error, Role, files, machine};
 
 /// The `[node]` table.
 #[derive(Clone, Debug, Deserialize, Serialize)]
@@ -38,15 +39,35 @@ pub struct Config {
     pub certificate: ConfigPath,
     /// This node's private key.
     pub key: ConfigPath,
-    /// The budget for streams and connections; see [`default_budget`].
+    /// For its program, and its budget for streams and connections; see [`default_budget`].
     ///
     /// [`default_budget`]: crate::machine::default_budget
     pub memory: Option<Size>,
     /// Worker threads. By default, one for each core.
+    #[serde(default, deserialize_with = "threads")]
     pub threads: Option<usize>,
     /// Which code encrypts and decrypts its TLS records.
     #[serde(default)]
     pub tls_records: RecordLayer,
+}
+
+impl Config {
+    /// Makes `memory` the budget that is left to a process of this role, once its program has been
+    /// paid for (P5.l). Where roles share a process, one of them pays.
+    pub fn pay_for_program(&mut self, role: Role) -> Result<(), Error> {
+        let least = machine::least_memory(role);
+        let memory = self.memory.unwrap_or_else(|| machine::default_budget().max(least));
+        if memory < least {
+            return Err(Error::TooLittleMemory { role, least });
+        }
+        self.memory = Some(Size(memory.0 - machine::PROGRAM_MEMORY.0));
+        Ok(())
+    }
+}
+
+/// Reads a number of worker threads, which cannot be 0.
+pub fn threads<'de, D: Deserializer<'de>>(from: D) -> Result<Option<usize>, D::Error> {
+    Ok(Option::<NonZeroUsize>::deserialize(from)?.map(usize::from))
 }
 
 fn is_first(generation: &u64) -> bool {
@@ -74,6 +95,7 @@ thread_local! {
 impl<'de> Deserialize<'de> for ConfigPath {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let path = PathBuf::deserialize(deserializer)?;
+        keelhaul_model::path::check(&path).map_err(serde::de::Error::custom)?;
         Ok(Self(FOLDER.with_borrow(|folder| folder.join(path))))
     }
 }
@@ -189,6 +211,29 @@ mod tests {
     }
 
     #[test]
+    fn a_path_that_begins_with_a_tilde_is_refused() {
+        for path in ["~", "~/node.key", "~me/node.key"] {
+            let error = server(&TEXT.replace("/secrets/node.key", path), &[]).unwrap_err();
+            assert!(error.to_string().contains("only a shell"), "{error}");
+        }
+        assert!(server(TEXT, &["node.key=./~/node.key"]).is_ok());
+    }
+
+    #[test]
+    fn p5_l_every_role_pays_for_its_program_or_is_refused() {
+        for role in [Role::Gateway, Role::Storage, Role::Catalog, Role::Keeper] {
+            let budget = |mib| {
+                let mut node =
+                    Config { memory: Some(Size::mib(mib)), ..server(TEXT, &[]).unwrap().node };
+                node.pay_for_program(role).ok().and(node.memory)
+            };
+            let least = if role == Role::Catalog { 64 } else { 80 };
+            assert!((0..least).all(|mib| budget(mib).is_none()), "{role}");
+            assert!((least..200).all(|mib| budget(mib) == Some(Size::mib(mib - 48))), "{role}");
+        }
+    }
+
+    #[test]
     fn a_mistyped_field_is_named_with_its_file_and_line() {
         let error = server(&format!("{TEXT}memroy = \"1GiB\""), &[]).unwrap_err().to_string();
         for part in ["/etc/keelhaul/node.toml", "line 8", "unknown field `memroy`", "`memory`"] {
@@ -201,6 +246,7 @@ mod tests {
         let node = server(TEXT, &["node.memory=64MiB", "node.threads=3"]).unwrap().node;
         assert_eq!((node.memory, node.threads), (Some(Size::mib(64)), Some(3)));
         assert!(server(TEXT, &["node.memory=lots"]).is_err());
+        assert!(server(TEXT, &["node.threads=0"]).is_err());
         assert!(server(TEXT, &["node.name.first=x"]).is_err());
     }
 }

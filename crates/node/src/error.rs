@@ -28,6 +28,18 @@ pub enum Error {
     /// A certificate or a key cannot be used.
     #[error("bad certificate or key: {0}")]
     Credentials(String),
+    /// It could not stay within its memory.
+    #[error(
+        "`node.memory` is too small: a {role} {} needs {least}, of which its program takes {}",
+        if *role == crate::Role::Catalog { "member" } else { "node" },
+        crate::machine::PROGRAM_MEMORY
+    )]
+    TooLittleMemory {
+        /// What it does.
+        role: crate::Role,
+        /// What that takes.
+        least: keelhaul_model::units::Size,
+    },
     /// An address could not be bound.
     #[error("cannot listen on {address}: {cause}")]
     Listen {
@@ -39,6 +51,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn in_file(path: &std::path::Path, reason: impl std::fmt::Display) -> Self {
+        Self::Credentials(format!("{}: {reason}", path.display()))
+    }
+
     pub(crate) fn credentials(reason: impl ToString) -> Self {
         Self::Credentials(reason.to_string())
     }

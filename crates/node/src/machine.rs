@@ -6,27 +6,22 @@ use std::sync::LazyLock;
 
 use keelhaul_model::units::Size;
 
+use crate::Role;
+
 /// Assumed where the system will not say.
 const FALLBACK_MEMORY: Size = Size::gib(2);
 
 /// What a node's process holds beside its budget: 42 MiB of code, its threads, and its allocators' slack.
 pub const PROGRAM_MEMORY: Size = Size::mib(48);
 
-/// The least that pays for the program, and leaves a budget to work with.
-pub const LEAST_MEMORY: Size = Size::mib(64);
-
-/// What a gateway's `memory` leaves for its budget. The program takes only what is above
-/// [`LEAST_MEMORY`], since a small budget has nothing to spare, and more must never give less.
-pub fn gateway_budget(memory: Size) -> Size {
-    Size(memory.0.saturating_sub(PROGRAM_MEMORY.0)).max(memory.min(LEAST_MEMORY))
+/// The least `node.memory`: it pays for the program, and leaves a budget to work with. With less, a
+/// gateway refuses a few dozen uploads, and a storage node's write buffers leave too little for the rest.
+pub const fn least_memory(role: Role) -> Size {
+    let budget = if matches!(role, Role::Catalog) { Size::mib(16) } else { Size::mib(32) };
+    Size(PROGRAM_MEMORY.0 + budget.0)
 }
 
-/// The memory that gives a gateway this `budget`.
-pub fn gateway_memory(budget: Size) -> Size {
-    if budget < LEAST_MEMORY { budget } else { Size(budget.0 + PROGRAM_MEMORY.0) }
-}
-
-/// The budget of a node whose config gives none: a quarter of [`memory`], from 32 MiB to 4 GiB.
+/// The memory of a node whose config gives none: a quarter of [`memory`], from 32 MiB to 4 GiB.
 /// The rest is for the page cache, for indexes, and for whatever else shares the machine.
 pub fn default_budget() -> Size {
     Size::mib((memory().0 / 4) >> 20).clamp(Size::mib(32), Size::gib(4))

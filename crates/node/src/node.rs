@@ -166,9 +166,12 @@ fn credentials(
             config.name,
         )));
     }
-    let trust = tls::Trust::from_pem(pem.ca.as_bytes()).map_err(Error::credentials)?;
+    let trust =
+        tls::Trust::from_pem(pem.ca.as_bytes()).map_err(|it| Error::in_file(&config.ca, it))?;
     let identity = tls::Identity::from_pem(pem.certificate.as_bytes(), pem.key.as_bytes());
-    let identity = identity.map_err(Error::credentials)?;
+    let identity = identity.map_err(|error| {
+        Error::in_file(&config.certificate, format!("it, or {}: {error}", config.key.display()))
+    })?;
     // Or it would serve on its open connections, and find out at each new one.
     trust.verify(&identity).map_err(|error| {
         let (certificate, ca) = (config.certificate.display(), config.ca.display());

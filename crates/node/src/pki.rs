@@ -76,9 +76,7 @@ impl Pem {
 /// Whether two files have a certificate in common. During a rotation, one cluster's `ca.pem` has several forms.
 pub fn share_a_certificate(a: &Path, b: &Path) -> Result<bool, Error> {
     let read = |path: &Path| {
-        files::read(path).map(|text| {
-            Vec::from_iter(CertificateDer::pem_slice_iter(text.as_bytes()).map_while(Result::ok))
-        })
+        tls::certificates(files::read(path)?.as_bytes()).map_err(|it| Error::in_file(path, it))
     };
     let (a, b) = (read(a)?, read(b)?);
     Ok(a.iter().any(|it| b.contains(it)))

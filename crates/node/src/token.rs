@@ -8,9 +8,9 @@ use std::time::Duration;
 use jsonwebtoken::{
     Algorithm, DecodingKey, EncodingKey, Header, Validation, get_current_timestamp,
 };
+use keelhaul_mux::tls::read_pem;
 use rcgen::{KeyPair, PKCS_ED25519};
 use rustls::pki_types::SubjectPublicKeyInfoDer;
-use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, files};
@@ -229,11 +229,10 @@ impl Verifier {
         let mut verifier = Self::default();
         for path in paths.iter().map(AsRef::as_ref) {
             let text = files::read(path)?;
-            let bad =
-                || Error::Credentials(format!("{} is not Ed25519 public keys", path.display()));
-            let found: Result<Vec<_>, _> =
-                SubjectPublicKeyInfoDer::pem_slice_iter(text.as_bytes()).collect();
-            for der in found.ok().filter(|found| !found.is_empty()).ok_or_else(bad)? {
+            let bad_text = || format!("{} is not Ed25519 public keys", path.display());
+            let bad = || Error::Credentials(bad_text());
+            let found = read_pem::<SubjectPublicKeyInfoDer>(text.as_bytes(), "PUBLIC KEY");
+            for der in found.map_err(|why| Error::Credentials(format!("{}: {why}", bad_text())))? {
                 verifier.trust(der.strip_prefix(PUBLIC_KEY_PREFIX).ok_or_else(bad)?);
             }
         }

@@ -62,6 +62,14 @@ impl Config {
         }
     }
 
+    /// Fails if a start would refuse the certificates that it names.
+    pub fn check_certificates(&self) -> Result<(), Error> {
+        let ca = &self.client.ca;
+        let authorities = std::fs::read(ca).map_err(|error| Error::in_file(ca, error))?;
+        keelhaul_mux::tls::Trust::from_pem(&authorities).map_err(|it| Error::in_file(ca, it))?;
+        self.tls.clone().map(crate::tls::Tls::load).transpose().map(drop)
+    }
+
     pub(crate) fn drain_delay(&self) -> Duration {
         self.drain_delay.or(self.metrics.map(|_| default_drain_delay().0)).unwrap_or_default()
     }
@@ -86,6 +94,7 @@ pub struct ConfigFile {
     #[serde(default = "default_drain_delay")]
     drain_delay: Time,
     /// Worker threads. By default, one for each core.
+    #[serde(default, deserialize_with = "keelhaul_node::config::threads")]
     pub threads: Option<usize>,
 }
 

@@ -20,8 +20,8 @@ const CLIENT_BYTES: u64 = 256 << 10;
 /// With fewer pages than this, a few slow uploads would have them all.
 const LEAST_PAGES: Size = Size::mib(8);
 
-/// What must be left to the gateway itself.
-const LEAST_GATEWAY: Size = Size::mib(32);
+/// What must be left to the gateway itself, which pays for the program.
+const LEAST_GATEWAY: Size = machine::least_memory(keelhaul_node::Role::Gateway);
 
 /// The `[s3]` table of a gateway's config. `deploy/config/gateway.toml` explains each field.
 #[derive(Debug, Deserialize)]
@@ -81,8 +81,14 @@ impl Hosted {
         })
     }
 
+    /// The least `node.memory` that leaves the gateway enough.
+    pub fn least_node_memory(&self) -> Size {
+        Size(LEAST_GATEWAY.0.saturating_add(self.memory.unwrap_or(LEAST_GATEWAY).0))
+    }
+
     fn divide(&self, budget: Option<Size>) -> Result<Division, Error> {
-        let budget = budget.unwrap_or_else(machine::default_budget);
+        let budget =
+            budget.unwrap_or_else(|| machine::default_budget().max(self.least_node_memory()));
         let own = self.memory.unwrap_or(Size(budget.0 / 2));
         let gateway = Size(budget.0.saturating_sub(own.0));
         let usual = (own.0 / 2 / CLIENT_BYTES).clamp(1, Config::MAX_CLIENTS.into()) as u32;
@@ -126,7 +132,7 @@ mod tests {
             (1024, ""),
             (65_536, ""),
             (1024, "max_clients = 1800"),
-            (100, "memory = '50MiB'\nmax_clients = 8"),
+            (148, "memory = '50MiB'\nmax_clients = 8"),
         ] {
             let Division { gateway, pages, clients } = divide(mib, settings).unwrap();
             let front =
@@ -138,9 +144,9 @@ mod tests {
     #[test]
     fn a_budget_that_cannot_be_kept_is_refused() {
         for (mib, settings, complaint) in [
-            (128, "", "is 64MiB: it needs 48MiB"),
+            (256, "memory = '64MiB'", "is 64MiB: it needs 48MiB"),
             (1024, "max_clients = 2000", "2000 max_clients"),
-            (1024, "memory = '1GiB'", "must leave 32MiB"),
+            (1024, "memory = '1GiB'", "must leave 80MiB"),
         ] {
             let error = divide(mib, settings).unwrap_err().to_string();
             assert!(error.contains(complaint), "{error}");

@@ -5,10 +5,11 @@ use std::future::pending;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use keelhaul_mux::tls::certificates;
 use keelhaul_node::reload;
 use parking_lot::RwLock;
+use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio_rustls::TlsAcceptor;
 
 use crate::setup_error::Error;
@@ -53,14 +54,7 @@ fn read((chain, key): &Files) -> Result<Contents, Error> {
 }
 
 fn acceptor((chain, key): &Files, pem: &Contents) -> Result<TlsAcceptor, Error> {
-    let certificates = CertificateDer::pem_slice_iter(&pem.0).collect::<Result<Vec<_>, _>>();
-    let certificates = certificates.map_err(|error| Error::in_file(chain, error))?;
-    // The reader passes over one whose first line does not begin a line.
-    if certificates.len()
-        < String::from_utf8_lossy(&pem.0).matches("-----BEGIN CERTIFICATE-----").count()
-    {
-        return Err(Error::in_file(chain, "a certificate does not begin on a line of its own"));
-    }
+    let certificates = certificates(&pem.0).map_err(|error| Error::in_file(chain, error))?;
     let secret = PrivateKeyDer::from_pem_slice(&pem.1).map_err(|it| Error::in_file(key, it))?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let config = rustls::ServerConfig::builder_with_provider(provider)

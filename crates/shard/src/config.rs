@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use keelhaul_model::ShardId;
 use keelhaul_model::units::{Rate, Size, Time};
-use keelhaul_node::machine::{LEAST_MEMORY, PROGRAM_MEMORY};
 use keelhaul_node::{ConfigPath, machine};
 use serde::{Deserialize, Serialize};
 
@@ -106,21 +105,6 @@ impl Config {
     pub fn alone(node: keelhaul_node::Config, data_dir: impl Into<ConfigPath>) -> Self {
         let member = MemberConfig { name: node.name.clone(), address: node.listen.to_string() };
         Self::new(node, ShardId(0), data_dir, vec![member])
-    }
-
-    /// The config for a member that has a process to itself, whose `node.memory` must also pay for
-    /// the program (P5.l).
-    pub fn less_program(mut self) -> Result<Self, Error> {
-        let memory =
-            self.node.memory.unwrap_or_else(|| machine::default_budget().max(LEAST_MEMORY));
-        if memory < LEAST_MEMORY {
-            return Err(Error::Config(format!(
-                "`node.memory` is too small: a catalog member needs {LEAST_MEMORY}, of which its \
-                 program takes {PROGRAM_MEMORY}"
-            )));
-        }
-        self.node.memory = Some(Size(memory.0 - PROGRAM_MEMORY.0));
-        Ok(self)
     }
 
     /// Checks what the types cannot.

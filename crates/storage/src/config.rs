@@ -1,6 +1,7 @@
 //! A storage node's config file.
 
-use std::path::PathBuf;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
 
 use keelhaul_model::units::{Rate, Size, Time};
 use keelhaul_node::{CatalogConfig, ConfigPath};
@@ -9,15 +10,12 @@ use serde::Deserialize;
 use crate::Error;
 use crate::disk::Throttle;
 
-/// In a smaller budget, the least write buffers that work would leave too little for the rest.
-pub(crate) const LEAST_MEMORY: Size = Size::mib(32);
-
 /// A storage node's settings.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Who it is and where it listens. Its `memory` is for streams, and half of it or more for the
-    /// disk engine: its write buffers, and its index at about 28 bytes a chunk. The least is 32 MiB.
+    /// disk engine: its write buffers, and its index at about 28 bytes a chunk.
     pub node: keelhaul_node::Config,
     /// Where it reads the cluster map.
     #[serde(default)]
@@ -66,10 +64,12 @@ impl Config {
         }
     }
 
-    /// Refuses a memory budget that the node could not stay within.
-    pub fn check(&self) -> Result<(), Error> {
-        match self.node.memory {
-            Some(memory) if memory < LEAST_MEMORY => Err(Error::TooLittleMemory),
+    /// Fails if a disk should be mounted on its data folder, and none is.
+    pub fn check_mount(&self) -> Result<(), Error> {
+        let device = |path: &Path| path.metadata().map(|it| it.dev());
+        match (device(&self.data_dir), device(&self.data_dir.join(".."))) {
+            (Ok(own), Ok(outer)) if own != outer => Ok(()),
+            _ if self.require_mount => Err(Error::NotMounted(self.data_dir.to_path_buf())),
             _ => Ok(()),
         }
     }

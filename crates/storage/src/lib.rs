@@ -21,8 +21,7 @@ pub use store::{fuzz_disk, fuzz_summary};
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::unix::fs::MetadataExt;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -71,9 +70,6 @@ pub enum Error {
     /// It has nowhere to read the cluster map.
     #[error("catalog.endpoints is empty")]
     NoCatalog,
-    /// It could not stay within its memory budget.
-    #[error("node.memory is too small: a storage node needs {}", config::LEAST_MEMORY)]
-    TooLittleMemory,
 }
 
 /// Runs a cluster's storage node until `shutdown`.
@@ -84,7 +80,6 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
 /// The same, for a caller that has started the `node`, and so can see when it is ready.
 pub async fn run_as(node: Node, config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    config.check()?;
     let endpoints = config.catalog.endpoints.clone();
     if endpoints.is_empty() {
         return Err(Error::NoCatalog);
@@ -117,9 +112,7 @@ impl Storage {
 
     async fn start_as(node: Node, config: Config) -> Result<Self, Error> {
         let path = config.data_dir.clone();
-        if config.require_mount && !is_mount_point(&path) {
-            return Err(Error::NotMounted(path.to_path_buf()));
-        }
+        config.check_mount()?;
         let open = move || {
             let lock = FolderLock::take(&path)?.ok_or(OpenError::InUse)?;
             Ok((
@@ -272,11 +265,6 @@ impl Storage {
         serving.await;
         Err(error)
     }
-}
-
-fn is_mount_point(folder: &Path) -> bool {
-    let device = |path: &Path| path.metadata().map(|it| it.dev());
-    matches!((device(folder), device(&folder.join(".."))), (Ok(own), Ok(outer)) if own != outer)
 }
 
 fn server_of(node: &Node) -> Server {

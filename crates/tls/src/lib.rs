@@ -7,6 +7,7 @@
 //! rustls does the handshake, checks the certificates and derives every key. What happens to each
 //! record afterwards is the work of this crate or of rustls, as [`RecordLayer`] chooses.
 
+mod bundle;
 mod dialect;
 mod handshake;
 mod records;
@@ -23,6 +24,7 @@ use rustls::server::{VerifierBuilderError, WebPkiClientVerifier};
 use rustls::version::TLS13;
 use rustls::{RootCertStore, ServerConfig};
 
+pub use self::bundle::{certificates, read_pem};
 pub use self::dialect::{Dialect, NODE_PROTOCOL};
 pub use self::handshake::{Negotiated, accept, connect};
 #[cfg(fuzzing)]
@@ -36,6 +38,9 @@ pub enum Error {
     /// The text is not what it should be.
     #[error("bad PEM: {0}")]
     Pem(#[from] pem::Error),
+    /// Something that has this label could not be read.
+    #[error("bad PEM: each {0} must begin with `-----BEGIN {0}-----`, on a line of its own")]
+    PassedOver(&'static str),
     /// A certificate or a key was refused.
     #[error(transparent)]
     Tls(#[from] rustls::Error),
@@ -153,9 +158,4 @@ fn provider() -> Arc<CryptoProvider> {
         ],
         ..aws_lc_rs::default_provider()
     })
-}
-
-fn certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
-    let found: Vec<_> = CertificateDer::pem_slice_iter(pem).collect::<Result<_, _>>()?;
-    if found.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(found) }
 }

@@ -39,7 +39,7 @@ impl Builder {
 
     /// Each gateway's budget, such as `"64MiB"`. The program's memory is given besides.
     pub fn gateway_memory(self, budget: &str) -> Self {
-        let Size(size) = machine::gateway_memory(budget.parse().expect("a size"));
+        let size = budget.parse::<Size>().expect("a size").0 + machine::PROGRAM_MEMORY.0;
         self.set(&format!("gateway.node.memory={size}B"))
     }
 

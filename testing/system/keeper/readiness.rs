@@ -40,7 +40,9 @@ fn p1_h_disks_that_are_replaced_in_turn_by_readyz_lose_nothing() {
         wait_until("it is ready", || is_ready(&cluster, &node));
         assert!(held > 0.0 && chunks(&node) >= held, "{node} is ready before it is refilled");
     }
-    assert!(cluster.command().args(["cat", "kh://video/master"]).output().unwrap().stdout == master);
+    assert!(
+        cluster.command().args(["cat", "kh://video/master"]).output().unwrap().stdout == master
+    );
 }
 
 #[test]

@@ -257,7 +257,20 @@ fn p1_h_a_node_whose_settings_a_start_would_refuse_is_named() {
     };
     edit("gateway-0", |it| _ = it.insert("max_streams".into(), 0.into()));
     edit("storage-0", |it| it["catalog"]["endpoints"] = toml::Value::Array(Vec::new()));
-    cluster.wait_status("both are named", |status| {
-        has_problem(status, "max_streams") && has_problem(status, "catalog.endpoints is empty")
-    });
+    edit("storage-1", |it| it["node"]["cluster_id"] = "another".into());
+    edit("storage-2", |it| _ = it.insert("require_mount".into(), true.into()));
+    edit("catalog-0-0", |it| it["shard"] = 1.into());
+    edit("keeper-0", |it| _ = it.insert("forget_keys_after".into(), "0".into()));
+    let complaints = [
+        "max_streams",
+        "catalog.endpoints is empty",
+        "`cluster_id`",
+        "no disk is mounted",
+        "`shard`",
+        "`forget_keys_after`",
+    ];
+    cluster
+        .wait_status("all are named", |status| complaints.iter().all(|it| has_problem(status, it)));
+    assert_eq!(cluster.metric("storage-1", "keelhaul_could_start"), 0.0);
+    assert_eq!(cluster.metric("catalog-0-1", "keelhaul_could_start"), 1.0);
 }

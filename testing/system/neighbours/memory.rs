@@ -56,6 +56,7 @@ const LEAST_CHARGE: usize = 4 * MIB;
 pub(crate) const ALLOCATOR_DECAY: Duration = Duration::from_millis(1200);
 
 const STORAGE_BUDGET: usize = 64 * MIB;
+const PROGRAM: usize = keelhaul_node::machine::PROGRAM_MEMORY.0 as usize;
 
 async fn farm(gateway_budget: usize) -> Farm {
     farm_of(Cluster::builder().caching(), gateway_budget).await
@@ -63,7 +64,7 @@ async fn farm(gateway_budget: usize) -> Farm {
 
 async fn farm_of(cluster: Builder, gateway_budget: usize) -> Farm {
     let cluster = cluster.gateways(1).storage(3).catalog_shards(1).busy();
-    let cluster = cluster.set(&format!("storage.node.memory={STORAGE_BUDGET}B"));
+    let cluster = cluster.set(&format!("storage.node.memory={}B", STORAGE_BUDGET + PROGRAM));
     Farm::on(cluster.gateway_memory(&format!("{gateway_budget}B")).start(), |_| {}).await
 }
 
@@ -159,7 +160,7 @@ async fn p5_l_requests_that_wait_for_the_catalog_stay_within_the_budgets() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_l_a_gateways_whole_process_stays_within_its_memory() {
-    let memory = 112 * MIB;
+    let memory = 80 * MIB;
     let cluster = Cluster::builder().caching().gateways(1).storage(3).catalog_shards(1).busy();
     let cluster = cluster.set(&format!("gateway.node.memory={memory}B"));
     let farm = Farm::on(cluster.start(), |config| config.connections = 8).await;
@@ -212,14 +213,15 @@ fn more_memory_never_gives_a_gateway_a_smaller_budget() {
         let cluster = cluster.set(&format!("gateway.node.memory={memory}MiB")).start();
         cluster.metric("gateway-0", "keelhaul_memory_limit_bytes") as usize / MIB
     };
-    assert_eq!([63, 64, 111, 113].map(budget_of), [63, 64, 64, 65]);
+    assert_eq!([63, 64, 111, 113].map(budget_of), [32, 32, 63, 65]);
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_l_a_storage_nodes_write_buffers_stay_within_its_budget() {
     let budget = 32 * MIB;
     let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).busy();
-    let cluster = cluster.set(&format!("storage.node.memory={budget}B")).gateway_memory("1GiB");
+    let cluster =
+        cluster.set(&format!("storage.node.memory={}B", budget + PROGRAM)).gateway_memory("1GiB");
     let farm = Farm::on(cluster.start(), |config| config.connections = 4).await;
     let growth = Growth::watch(&farm.cluster, "storage-0");
 
@@ -233,6 +235,10 @@ async fn p5_l_a_storage_nodes_write_buffers_stay_within_its_budget() {
     let peak = growth.take_peak();
     println!("it grew by {} MiB", peak / MIB);
     assert!(peak <= budget, "it grew by {} MiB", peak / MIB);
+    let whole = status_bytes(farm.cluster.node("storage-0").pid.unwrap(), "VmHWM:").unwrap();
+    println!("it has held {} MiB", whole / MIB);
+    assert!(whole <= budget + PROGRAM);
+    assert_eq!(farm.cluster.metric("storage-0", "keelhaul_memory_limit_bytes") as usize, budget);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -55,5 +55,7 @@ fn each_buckets_traffic_and_contents_are_counted() {
         assert!(!guess.is_ok_and(|page| page.contains("keelhaul_bucket_")));
     }
     assert!(!["masters", "proxies", "\"default\""].iter().any(|name| pages.contains(name)));
-    assert!(pages.contains("keelhaul_bucket_uploaded_bytes_total{tenant=\"\",bucket=\"\"} 200000\n"));
+    assert!(
+        pages.contains("keelhaul_bucket_uploaded_bytes_total{tenant=\"\",bucket=\"\"} 200000\n")
+    );
 }

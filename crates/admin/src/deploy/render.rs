@@ -6,17 +6,21 @@ use anyhow::{Context, ensure};
 use keelhaul_keeper::{Roster, Storage};
 use keelhaul_model::ShardId;
 use keelhaul_model::units::Size;
-use keelhaul_node::machine::{PROGRAM_MEMORY, gateway_memory};
+use keelhaul_node::machine::{PROGRAM_MEMORY, least_memory};
 use keelhaul_node::{CatalogConfig, Config, ConfigPath, Role, config};
 use keelhaul_shard::MemberConfig;
 use toml::{Table, Value};
 
 use super::{METRICS_TOKEN, Node, Topology};
+use crate::note;
 
 const HEADER: &str = "# Generated from the cluster's topology file. Make changes there.\n\n";
 
 /// The whole farm fits in a gateway of 4 GiB. It keeps 8 threads all but full, and 16 halve its waits.
 const MEMORY_PER_GATEWAY_THREAD: Size = Size::mib(256);
+
+/// A smaller `node.memory` is a slip, such as megabytes for gigabytes.
+const LEAST_MEANT_MEMORY: Size = Size::mib(8);
 
 /// The text of `node`'s config file, which its server is known to accept. `life` is the cluster's id
 /// and its generation.
@@ -34,9 +38,26 @@ pub(super) fn config(
     for settings in [topology.settings.get(&node.role), node.settings.as_ref()] {
         merge(&mut table, settings.cloned().unwrap_or_default());
     }
+    raise_memory(topology, node, &mut table);
     let text = HEADER.to_owned() + &toml::to_string(&table)?;
     check(node, &text).with_context(|| format!("bad settings for {}", node.name))?;
     Ok(text)
+}
+
+/// Raises a `node.memory` that would do for a budget, but cannot pay for the program too.
+fn raise_memory(topology: &Topology, node: &Node, config: &mut Table) {
+    let front = config.clone().try_into::<keelhaul_s3::Host>().ok().and_then(|it| it.s3);
+    let least = front.map_or(least_memory(node.role), |it| it.least_node_memory());
+    let field = config.get_mut("node").and_then(|it| it.get_mut("memory"));
+    if let Some(field) = field
+        && let Ok(memory) = field.clone().try_into::<Size>()
+        && (LEAST_MEANT_MEMORY..least).contains(&memory)
+    {
+        if chosen_memory(topology, node).is_some() {
+            note!("warning: {} gets {least}, since {memory} cannot pay for its program", node.name);
+        }
+        *field = format!("{}B", least.0).into();
+    }
 }
 
 /// What `node` would refuse at its start, as far as its config alone shows.
@@ -44,16 +65,26 @@ fn check(node: &Node, text: &str) -> anyhow::Result<()> {
     let name = Path::new(&node.name);
     match node.role {
         Role::Gateway => {
-            let config: keelhaul_gateway::Config = config::parse(text, name, &[])?;
+            let mut config: keelhaul_gateway::Config = config::parse(text, name, &[])?;
             config.check().map_err(anyhow::Error::msg)?;
             ensure!(config.s3.is_none() || node.s3_port.is_some(), "`s3` needs an `s3_port`");
             let keelhaul_s3::Host { s3 } = config::parse(text, name, &[])?;
             s3.map_or(Ok(()), |it| it.check(&config.node))?;
+            config.node.pay_for_program(node.role)?;
         }
-        Role::Storage => config::parse::<keelhaul_storage::Config>(text, name, &[])?.check()?,
-        Role::Keeper => drop(config::parse::<keelhaul_keeper::Config>(text, name, &[])?),
+        Role::Storage => {
+            let mut config: keelhaul_storage::Config = config::parse(text, name, &[])?;
+            config.node.pay_for_program(node.role)?;
+        }
+        Role::Keeper => {
+            let mut config: keelhaul_keeper::Config = config::parse(text, name, &[])?;
+            config.node.pay_for_program(node.role)?;
+            config.check().map_err(anyhow::Error::msg)?;
+        }
         Role::Catalog => {
-            config::parse::<keelhaul_shard::Config>(text, name, &[])?.less_program()?.check()?
+            let mut config: keelhaul_shard::Config = config::parse(text, name, &[])?;
+            config.node.pay_for_program(node.role)?;
+            config.check()?;
         }
         Role::S3 => drop(config::parse::<keelhaul_s3::ConfigFile>(text, name, &[])?),
         Role::Mirror => {
@@ -232,11 +263,8 @@ fn memory_share(topology: &Topology, node: &Node) -> Option<Size> {
         _ => 0,
     };
     let share = share.0.max(4 * keelhaul_mux::CONNECTION_BYTES * peers as u64);
-    Some(Size(match node.role {
-        Role::Catalog => share + PROGRAM_MEMORY.0,
-        Role::Gateway => useful.min(gateway_memory(Size(share))).0,
-        _ => share,
-    }))
+    let memory = Size(share + PROGRAM_MEMORY.0);
+    Some(if node.role == Role::Gateway { memory.min(useful) } else { memory })
 }
 
 /// The nodes of one role split their machine's cores. Roles overlap, since they are seldom all
@@ -287,6 +315,38 @@ mod tests {
         let member = topology.of(Role::Catalog).next().unwrap();
         let memory = memory_share(&topology, member).unwrap();
         assert!(memory.0 / 2 > 2000 * keelhaul_mux::CONNECTION_BYTES, "{memory}");
+    }
+
+    fn config_with(role: Role, settings: &str) -> anyhow::Result<Table> {
+        let example = include_str!("../../../../deploy/topology.toml");
+        let topology: Topology = toml::from_str(example).unwrap();
+        let node = topology.of(role).next().unwrap().clone();
+        let node = Node { settings: Some(settings.parse()?), s3_port: None, ..node };
+        Ok(config(&topology, ("c", 0), &roster(&topology, None), &node)?.parse()?)
+    }
+
+    #[test]
+    fn p5_l_a_memory_that_cannot_pay_for_the_program_is_raised_and_more_never_gives_less() {
+        for role in [Role::Gateway, Role::Storage, Role::Keeper] {
+            let given = [32, 63, 64, 80, 81].map(|mib| {
+                let config = config_with(role, &format!("node.memory = '{mib}MiB'")).unwrap();
+                config["node"]["memory"].clone().try_into::<Size>().unwrap()
+            });
+            assert_eq!(given, [80, 80, 80, 80, 81].map(Size::mib), "{role}");
+        }
+    }
+
+    #[test]
+    fn a_setting_that_would_not_be_taken_as_it_was_meant_is_refused() {
+        assert!(config_with(Role::Keeper, "forget_keys_after = '24h'").is_ok());
+        for (role, setting, complaint) in [
+            (Role::Keeper, "forget_keys_after = '0'", "keep them for good"),
+            (Role::Keeper, "forget_keys_after = '23h'", "keep them for good"),
+            (Role::Storage, "data_dir = '~/disk'", "only a shell"),
+        ] {
+            let error = format!("{:#}", config_with(role, setting).unwrap_err());
+            assert!(error.contains(complaint), "{error}");
+        }
     }
 
     #[test]

@@ -18,6 +18,7 @@ pub(super) fn skeleton(name: &str) -> String {
 
 /// A node would make such a folder beside the disk that was meant, on the system's own.
 pub(super) fn check_folder(folder: &Path) -> anyhow::Result<()> {
+    keelhaul_model::path::check(folder).map_err(anyhow::Error::msg)?;
     for part in folder.iter().map(|it| it.to_string_lossy()) {
         let is_hidden =
             |c: char| c.is_control() || matches!(c, '\u{200b}'..='\u{200f}' | '\u{feff}');

@@ -105,6 +105,13 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let Route { source, dest, .. } = &route;
     let overlap = source.overlaps(dest) && have_same_buckets(&clients[0], &clients[1])?;
     ensure!(!overlap, "{source} and {dest} are in one cluster, and overlap");
+    if let Some(path) = args.cluster.config.as_ref().filter(|_| node.is_some() && args.serves()) {
+        let own = path.clone();
+        super::server::repeat_check(path, move || {
+            let ConfigFile { source_config, dest_config, .. } = config::load(&own, &[])?;
+            Ok(Config::load(source_config).and(Config::load(dest_config)).map(drop)?)
+        });
+    }
     let until = match &node {
         _ if args.once => Until::CaughtUp,
         // A node may start before its buckets have been made.

@@ -106,6 +106,12 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let file = args.front_config().map(|it| config::load::<ConfigFile>(it, &[])).transpose()?;
     let (is_node, threads) = (file.is_some(), file.as_ref().and_then(|it| it.threads));
     let config = file.map_or_else(|| args.config(), |file| Ok(file.resolve()?))?;
+    if let Some(path) = args.front_config().filter(|_| !args.check) {
+        let own = path.clone();
+        super::server::repeat_check(path, move || {
+            Ok(config::load::<ConfigFile>(&own, &[])?.resolve()?.check_certificates()?)
+        });
+    }
     runtime::block_on(threads, async {
         if args.check {
             return check(config).await;

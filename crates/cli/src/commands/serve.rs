@@ -40,6 +40,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         .with_context(|| format!("cannot make {}", data_dir.display()))?;
     let mut gateway: keelhaul_gateway::Config = load(&cluster, Role::Gateway)?;
     let s3 = front_config(&cluster, args.s3.clone(), &mut gateway.node)?;
+    gateway.node.pay_for_program(Role::Gateway)?;
     let storage: keelhaul_storage::Config = load(&cluster, Role::Storage)?;
     let keeper: keelhaul_keeper::Config = load(&cluster, Role::Keeper)?;
     let member: keelhaul_shard::Config = load(&cluster, Role::Catalog)?;

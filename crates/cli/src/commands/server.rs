@@ -1,6 +1,6 @@
 //! `keelhaul gateway`, `keelhaul storage`, `keelhaul keeper` and `keelhaul catalog --config`
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
@@ -35,11 +35,10 @@ pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
     let (config, front) = load_gateway(args)?;
     if args.check {
         front.map_or(Ok(()), |it| runtime::block_on(Some(1), super::s3::check(it)))?;
-        return check(gateway_node(config)?, Role::Gateway);
+        return check(config.node, Role::Gateway);
     }
-    keep_checking(args, Role::Gateway, |args| gateway_node(load_gateway(args)?.0));
+    keep_checking(args, Role::Gateway, &config.node, |args| Ok(load_gateway(args)?.0.node));
     run(config.node.threads, async |shutdown| {
-        let config = config.less_program();
         let (node, catalog) = start(&config.node, &config.catalog, Role::Gateway).await?;
         let front = match front {
             Some(it) => {
@@ -57,60 +56,66 @@ fn load_gateway(
     let mut config: keelhaul_gateway::Config = config::load(&args.config, &args.set)?;
     let keelhaul_s3::Host { s3 } = config::load(&args.config, &args.set)?;
     let front = s3.map(|it| it.resolve(&mut config.node)).transpose()?;
+    front.iter().try_for_each(keelhaul_s3::Config::check_certificates)?;
+    config.node.pay_for_program(Role::Gateway)?;
+    config.check().map_err(keelhaul_gateway::Error::Config)?;
+    Verifier::load(&config.token_keys)?;
+    check_endpoints(&config.catalog)?;
     Ok((config, front))
 }
 
-fn gateway_node(config: keelhaul_gateway::Config) -> anyhow::Result<Config> {
-    config.check().map_err(keelhaul_gateway::Error::Config)?;
-    Verifier::load(&config.token_keys)?;
-    check_endpoints(&config.catalog).map(|()| config.node)
-}
-
 pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
-    let node = |args: &Args| {
-        let config: keelhaul_storage::Config = config::load(&args.config, &args.set)?;
-        config.check()?;
-        check_endpoints(&config.catalog).map(|()| config.node)
-    };
+    let config = load_storage(args)?;
     if args.check {
-        return check(node(args)?, Role::Storage);
+        return check(config.node, Role::Storage);
     }
-    keep_checking(args, Role::Storage, node);
-    let config: keelhaul_storage::Config = config::load(&args.config, &args.set)?;
+    keep_checking(args, Role::Storage, &config.node, |args| {
+        let config = load_storage(args)?;
+        Ok(config.check_mount().map(|()| config.node)?)
+    });
     run(config.node.threads, async |shutdown| Ok(keelhaul_storage::run(config, shutdown).await?))
 }
 
+fn load_storage(args: &Args) -> anyhow::Result<keelhaul_storage::Config> {
+    let mut config: keelhaul_storage::Config = config::load(&args.config, &args.set)?;
+    config.node.pay_for_program(Role::Storage)?;
+    check_endpoints(&config.catalog).map(|()| config)
+}
+
 pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
-    let config: keelhaul_keeper::Config = config::load(&args.config, &args.set)?;
-    check_addresses(&config.roster).context("roster")?;
+    let config = load_keeper(args)?;
     if args.check {
-        check_endpoints(&config.catalog)?;
         return check(config.node, Role::Keeper);
     }
-    keep_checking(args, Role::Keeper, |args| {
-        let config: keelhaul_keeper::Config = config::load(&args.config, &args.set)?;
-        check_addresses(&config.roster)?;
-        check_endpoints(&config.catalog).map(|()| config.node)
-    });
+    keep_checking(args, Role::Keeper, &config.node, |args| Ok(load_keeper(args)?.node));
     run(config.node.threads, async |shutdown| {
         let (node, catalog) = start(&config.node, &config.catalog, Role::Keeper).await?;
         Ok(keelhaul_keeper::run(config, node, catalog, shutdown).await?)
     })
 }
 
+fn load_keeper(args: &Args) -> anyhow::Result<keelhaul_keeper::Config> {
+    let mut config: keelhaul_keeper::Config = config::load(&args.config, &args.set)?;
+    config.node.pay_for_program(Role::Keeper)?;
+    config.check().map_err(anyhow::Error::msg)?;
+    check_addresses(&config.roster).context("roster")?;
+    check_endpoints(&config.catalog).map(|()| config)
+}
+
 pub(crate) fn catalog(args: &Args, create: bool) -> anyhow::Result<()> {
-    let config = config::load::<keelhaul_shard::Config>(&args.config, &args.set)?.less_program()?;
+    let config = load_member(args)?;
     if create {
         keelhaul_shard::create(&config)?;
         return Ok(());
     }
     if args.check {
-        config.check()?;
         return check(config.node, Role::Catalog);
     }
-    keep_checking(args, Role::Catalog, |args| {
-        let it = config::load::<keelhaul_shard::Config>(&args.config, &args.set)?.less_program()?;
-        Ok(it.check().map(|_| it.node)?)
+    let shard = config.shard;
+    keep_checking(args, Role::Catalog, &config.node, move |args| {
+        let next = load_member(args)?;
+        ensure!(next.shard == shard, "`shard` is {}, but its data is of shard {shard}", next.shard);
+        Ok(next.node)
     });
     let threads = config.node.threads.unwrap_or_else(|| machine::cores().min(CATALOG_THREADS));
     run(Some(threads), async |shutdown| {
@@ -118,12 +123,32 @@ pub(crate) fn catalog(args: &Args, create: bool) -> anyhow::Result<()> {
     })
 }
 
-/// Has the status show it if the config, or the keys that it names, stop being good for a start.
-fn keep_checking(args: &Args, role: Role, node: fn(&Args) -> anyhow::Result<Config>) {
-    // A pipe can be read only once.
-    if args.config.is_file() {
-        let args = args.clone();
-        let check = move || anyhow::Ok(Node::check_credentials(&node(&args)?, role)?);
+fn load_member(args: &Args) -> anyhow::Result<keelhaul_shard::Config> {
+    let mut config: keelhaul_shard::Config = config::load(&args.config, &args.set)?;
+    config.node.pay_for_program(Role::Catalog)?;
+    Ok(config.check().map(|()| config)?)
+}
+
+/// Has the status show it if the config, or the keys that it names, stop being good for a start. A
+/// start also holds the config against the data folder and the map, which agree with the `running` one.
+fn keep_checking(
+    args: &Args,
+    role: Role,
+    running: &Config,
+    load: impl Fn(&Args) -> anyhow::Result<Config> + Send + 'static,
+) {
+    let (own, Config { cluster_id, generation, .. }) = (args.clone(), running.clone());
+    repeat_check(&args.config, move || {
+        let next = load(&own)?;
+        ensure!(next.cluster_id == cluster_id, "`cluster_id` is not {cluster_id} any more");
+        ensure!(next.generation >= generation, "`generation` has gone back from {generation}");
+        Ok(Node::check_credentials(&next, role)?)
+    });
+}
+
+/// Repeats what a start checks of the file `config`, unless it is a pipe, which can be read only once.
+pub(super) fn repeat_check(config: &Path, check: impl Fn() -> anyhow::Result<()> + Send + 'static) {
+    if config.is_file() {
         next_start::keep_checking(move || check().map_err(|error| format!("{error:#}")));
     }
 }

@@ -208,7 +208,8 @@ async fn check_chunks(keeper: &Keeper, survey: &Survey, problems: &mut Vec<Strin
     let is_crowded =
         |id: GroupId| crowded > 0 && domains.crowded(&map.groups[id.index()]).next().is_some();
     let doubtful = survey.groups_where(|id| !settled[id.index()] || is_crowded(id));
-    let (short, unverified) = short::count(keeper, &domains, survey, &doubtful, !problems.is_empty()).await;
+    let (short, unverified) =
+        short::count(keeper, &domains, survey, &doubtful, !problems.is_empty()).await;
     if short > 0 {
         problems.push(format!("{short} chunks are short of copies or pieces"));
         let stalled = map.storage_nodes.iter().filter(|node| node.stalled);

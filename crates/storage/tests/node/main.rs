@@ -205,19 +205,6 @@ async fn a_folder_in_use_or_of_another_cluster_is_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn p5_l_a_budget_that_could_not_be_kept_is_refused() {
-    let site = Site::new();
-    let mut config = site.config("a");
-    config.node.memory = Some(Size::mib(8));
-    config.catalog.endpoints = vec!["127.0.0.1:1".into()];
-    // It is told to stop at once, so a node that takes the budget ends well.
-    let shutdown = Shutdown::new();
-    shutdown.cancel();
-    let ended = keelhaul_storage::run(config, shutdown).await;
-    assert!(matches!(ended, Err(Error::TooLittleMemory)), "8 MiB were taken: {ended:?}");
-}
-
-#[tokio::test(flavor = "multi_thread")]
 async fn p1_b_a_node_whose_folder_is_deleted_stops() {
     let site = Site::new();
     let mut config = site.config("a");
