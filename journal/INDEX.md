@@ -400,6 +400,7 @@
 - [A delete is not confirmed while the only storage node is down or very slow](bugs/delete-needs-a-storage-node.md).
 - [Deleted buckets left rows in the catalog without bound](bugs/deleted-buckets-leave-rows-without-bound.md).
 - [Deletes of names that did not exist filled a full shard's disks](bugs/deletes-of-nothing-stop-a-full-shard.md).
+- [A deposed leader overwrote the only copy of saved writes](bugs/deposed-leader-overwrites-the-only-copy.md).
 - [Members' fast clocks ended `grace` and other waits early](bugs/fast-clocks-end-waits-early.md).
 - [A leader's fast clock let a retry apply twice](bugs/fast-leader-forgets-receipts.md).
 - [A root that `keelhaul-fill` had made did not serve](bugs/filled-root-does-not-serve.md).

@@ -446,9 +446,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             ended.abandon(now, &mut self.actions);
         }
         if self.consensus.raft.has_work() {
-            if leads {
-                self.consensus.raft.is_suspect = self.is_suspect(now)?;
-            }
+            self.consensus.raft.replaces_in = (leads && !self.is_suspect(now)?).then_some(term);
             let committed = self.consensus.drain(now, &mut self.actions)?;
             self.apply(committed, now)?;
         }

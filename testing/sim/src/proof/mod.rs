@@ -24,6 +24,8 @@ use self::world::World;
 pub enum Check {
     /// Whoever answers a call has every write that was confirmed before the call began.
     Confirmed,
+    /// A shard that has stopped overwrites no log.
+    Preserved,
     /// If an old storage disk beside a silent node hides a loss, that shows once the node is back.
     Reported,
     /// Nothing panics.
@@ -46,7 +48,7 @@ pub struct Report {
 }
 
 /// What any long run must have seen.
-pub const EVENTS: [&str; 11] = [
+pub const EVENTS: [&str; 12] = [
     "every storage node went back",
     "a warm leader passed a silent node over",
     "a history forked",
@@ -55,6 +57,7 @@ pub const EVENTS: [&str; 11] = [
     "the latest disks were put back",
     "a list of witnesses was changed",
     "a deposed leader woke",
+    "a stopped shard's leader was deposed",
     "members came back with their memory",
     "a write was back",
     "a hidden loss was reported",

@@ -49,7 +49,7 @@ pub(super) struct Past {
     settings: Settings,
     disk: Disk,
     began: Instant,
-    steps: Vec<(Instant, Option<Input>)>,
+    steps: Vec<(Instant, Vec<Input>)>,
 }
 
 pub(super) struct Process {
@@ -85,8 +85,8 @@ impl Process {
             Member::start(past.settings.clone(), run, MemoryStore::default(), log, past.began);
         let (member, (unsynced, links)) = (member.expect("the disk is sound"), Default::default());
         let mut process = Self { member, disk, unsynced, links, past };
-        for (now, input) in steps {
-            process.step(now, input).expect("it went well the first time");
+        for (now, inputs) in steps {
+            process.step(now, inputs).expect("it went well the first time");
         }
         process
     }
@@ -95,10 +95,10 @@ impl Process {
     pub(super) fn step(
         &mut self,
         now: Instant,
-        input: Option<Input>,
+        inputs: Vec<Input>,
     ) -> Result<Vec<Action<Request>>, DiskError> {
-        self.past.steps.push((now, input.clone()));
-        input.into_iter().for_each(|input| self.pass_on(input, now));
+        self.past.steps.push((now, inputs.clone()));
+        inputs.into_iter().for_each(|input| self.pass_on(input, now));
         self.member.advance(now, 1)?;
         let mut actions = Vec::new();
         for action in self.member.take_actions() {

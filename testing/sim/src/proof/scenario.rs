@@ -62,6 +62,8 @@ impl World {
             }
             if self.members.len() > 1 && self.rng.chance(0.05) {
                 return self.fork();
+            } else if self.members.len() == 5 && self.rng.chance(0.05) {
+                return self.depose_beside_the_last_copy();
             } else if self.order.neighbours.is_some() && self.rng.chance(0.15) {
                 return self.go_back_with_every_node();
             } else if !self.round()? {
@@ -120,15 +122,54 @@ impl World {
         Ok(())
     }
 
-    /// Only the neighbours know of the lost writes, which are more than a tail holds.
-    fn go_back_with_every_node(&mut self) -> Verdict {
-        self.events.insert("every storage node went back");
-        let copies = self.copy();
+    /// One member has the last copy of writes, and hears only the leader of the others, which have stopped.
+    /// That leader gets the member's answer to a heartbeat in one batch with the news of a later term.
+    fn depose_beside_the_last_copy(&mut self) -> Verdict {
+        let (copies, keeper) = (self.copy(), self.leader().map_or(0, |it| it.0));
+        self.confirm_more_than_a_tail()?;
+        let others = Vec::from_iter((0..self.members.len()).filter(|seat| *seat != keeper));
+        others.iter().for_each(|seat| self.put_in(*seat, copies.disks[*seat].clone()));
+        self.crash(keeper);
+        let end = self.disk(keeper).log.end();
+        self.members[keeper].is_cut_off = true;
+        self.start_all_but(&Nodes::new());
+        self.await_outcome()?;
+        self.members[keeper].is_cut_off = false;
+        for _ in 0..12 {
+            self.run_for(5 * ELECTION_TIMEOUT)?;
+            let Some((leader, _)) = self.leader() else { continue };
+            self.note(format_args!("DEPOSING m{}", leader + 1));
+            self.events.insert("a stopped shard's leader was deposed");
+            self.members[keeper].parted =
+                others.iter().copied().filter(|it| *it != leader).collect();
+            self.members[keeper].is_paused = true;
+            self.run_for(ELECTION_TIMEOUT / 4)?;
+            (self.members[keeper].is_paused, self.members[leader].is_paused) = (false, true);
+            self.release();
+            self.run_for(2 * ELECTION_TIMEOUT)?;
+            self.members[leader].is_paused = false;
+            self.release();
+            self.run_for(ELECTION_TIMEOUT)?;
+            self.members[keeper].parted.clear();
+        }
+        let is_kept = self.disk(keeper).log.term_at(end.index) == Some(end.term);
+        is_kept.then_some(()).ok_or((Check::Preserved, format!("m{} has lost {end:?}", keeper + 1)))
+    }
+
+    fn confirm_more_than_a_tail(&mut self) -> Verdict {
         for _ in 0..3 {
             let confirmed = self.confirmed.len();
             self.run_until(PATIENCE, |it| it.confirmed.len() > confirmed)?;
             self.run_for(ELECTION_TIMEOUT)?;
         }
+        Ok(())
+    }
+
+    /// Only the neighbours know of the lost writes, which are more than a tail holds.
+    fn go_back_with_every_node(&mut self) -> Verdict {
+        self.events.insert("every storage node went back");
+        let copies = self.copy();
+        self.confirm_more_than_a_tail()?;
         for (node, notes) in copies.notes.into_iter().enumerate().take(NODES) {
             self.crash_node(node);
             self.nodes[node].disk = notes;

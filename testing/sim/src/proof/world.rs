@@ -29,6 +29,8 @@ pub(super) struct Machine {
     pub(super) is_paused: bool,
     /// From the other members.
     pub(super) is_cut_off: bool,
+    /// From the members in these seats.
+    pub(super) parted: BTreeSet<usize>,
     /// The storage nodes to and from which its packets wait, and no connection breaks.
     pub(super) frozen: BTreeSet<usize>,
     /// Counts its processes. Nothing that was meant for an earlier one arrives.
@@ -39,6 +41,8 @@ pub(super) struct Machine {
     /// The life of each other member from which its process last had a message.
     heard: BTreeMap<MemberId, u64>,
     wake: Duration,
+    /// What has come since its last step. A driver is often busy for a moment, so it gets batches.
+    inbox: Vec<Input>,
     /// Each link's node, and the life of that node that took the connection.
     connections: BTreeMap<u64, (usize, u64)>,
 }
@@ -175,9 +179,10 @@ impl World {
     /// Its unsynced writes are lost. What it has sent may still arrive.
     pub(super) fn crash(&mut self, seat: usize) {
         let disk = self.disk(seat);
-        let Machine { life, frozen, is_cut_off, .. } = std::mem::take(&mut self.members[seat]);
+        let Machine { life, frozen, is_cut_off, parted, .. } =
+            std::mem::take(&mut self.members[seat]);
         self.members[seat] =
-            Machine { disk, life: life + 1, frozen, is_cut_off, ..Machine::default() };
+            Machine { disk, life: life + 1, frozen, is_cut_off, parted, ..Machine::default() };
     }
 
     pub(super) fn crash_node(&mut self, node: usize) {
@@ -261,16 +266,9 @@ impl World {
         };
         match event {
             event if is_held => self.held.push(event),
-            Event::Member(seat, life, input) if self.members[seat].life == life => {
-                if let Some(Input::Message(from, _)) = input {
-                    let theirs = self.members[from.0 as usize - 1].life;
-                    if self.members[seat].heard.insert(from, theirs) != Some(theirs) {
-                        self.step(seat, Some(Input::Linked(from)))?;
-                    }
-                }
-                self.step(seat, input)?
-            }
-            Event::Member(..) => {}
+            Event::Member(seat, life, _) if self.members[seat].life != life => {}
+            Event::Member(seat, _, Some(input)) => self.queue_input(seat, input),
+            Event::Member(seat, _, None) => self.step(seat)?,
             Event::Request(link, step) => self.serve(link, step),
             Event::NoteSynced(link) => {
                 let node = &mut self.nodes[link.node];
@@ -331,16 +329,32 @@ impl World {
         self.travel(Event::Reply(link, heard));
     }
 
-    fn step(&mut self, seat: usize, input: Option<Input>) -> Verdict {
+    fn queue_input(&mut self, seat: usize, input: Input) {
+        if self.members[seat].inbox.is_empty() {
+            let busy = self.rng.up_to(self.latency / 4);
+            self.tell(busy, seat, None);
+        }
+        if let Input::Message(from, _) = input {
+            let theirs = self.members[from.0 as usize - 1].life;
+            if self.members[seat].heard.insert(from, theirs) != Some(theirs) {
+                self.members[seat].inbox.push(Input::Linked(from));
+            }
+        }
+        self.members[seat].inbox.push(input);
+    }
+
+    fn step(&mut self, seat: usize) -> Verdict {
         let (now, machine) = (self.epoch + self.now, &mut self.members[seat]);
+        let inputs = std::mem::take(&mut machine.inbox);
         let Some(process) =
-            machine.process.as_mut().filter(|_| input.is_some() || machine.wake <= self.now)
+            machine.process.as_mut().filter(|_| !inputs.is_empty() || machine.wake <= self.now)
         else {
             return Ok(());
         };
         let before = self.trace.is_some().then(|| process.member.standing());
-        let was_syncing = !process.unsynced.is_empty() && !matches!(input, Some(Input::Synced));
-        let Ok(actions) = process.step(now, input) else {
+        let was_syncing =
+            !process.unsynced.is_empty() && !inputs.iter().any(|it| matches!(it, Input::Synced));
+        let Ok(actions) = process.step(now, inputs) else {
             // It has found that its log is not its leader's. The server then starts with an empty disk.
             self.note(format_args!("m{} sets its disk aside", seat + 1));
             self.install_empty(seat);
@@ -379,7 +393,10 @@ impl World {
         match action {
             Action::Send(MemberId(id), message) => {
                 let to = id as usize - 1;
-                if !self.members[seat].is_cut_off && !self.members[to].is_cut_off {
+                let is_cut = |from: usize, to| {
+                    self.members[from].is_cut_off || self.members[from].parted.contains(&to)
+                };
+                if !is_cut(seat, to) && !is_cut(to, seat) {
                     let input = Input::Message(MemberId(seat as u64 + 1), message);
                     self.travel(Event::Member(to, self.members[to].life, Some(input)));
                 }

@@ -32,8 +32,8 @@ const APPLY_BYTES: u64 = 1 << 20;
 
 /// The context of a vote from a member that is [proven](Raft::is_proven).
 const PROVEN: &[u8] = b"proven";
-/// The context of entries from a leader that is [suspect](Raft::is_suspect).
-const SUSPECT: &[u8] = b"suspect";
+/// The context of entries, or of a snapshot, that may replace those which the receiver has.
+const REPLACES: &[u8] = b"replaces";
 
 pub(crate) struct Raft<L: LogReader> {
     node: RawNode<Log<L>>,
@@ -46,8 +46,8 @@ pub(crate) struct Raft<L: LogReader> {
     /// old copy.
     pub(crate) is_proven: bool,
     pub(crate) continuity: Continuity,
-    /// It leads a shard that lacks confirmed writes, or has yet to show that it does not.
-    pub(crate) is_suspect: bool,
+    /// The term in which it leads a shard that is known to lack no confirmed write, if it does.
+    pub(crate) replaces_in: Option<Term>,
     /// The latest term in which proven members have voted for this one, and which they are.
     proven_votes: (Term, BTreeSet<u64>),
 }
@@ -80,7 +80,7 @@ impl<L: LogReader> Raft<L> {
             last_ready: 0,
             is_proven: false,
             continuity: Continuity::default(),
-            is_suspect: false,
+            replaces_in: None,
             proven_votes: Default::default(),
         };
         if settings.size == 1 {
@@ -197,34 +197,44 @@ impl<L: LogReader> Raft<L> {
         self.node.advance_append_async(ready);
 
         let applied = committed.last().map_or(self.node.raft.raft_log.applied, |entry| entry.index);
-        for mut message in at_once {
-            let to = MemberId(message.to);
-            // No store may get ahead of the leader's. A read that began while another member led may
-            // still be using that member's store, and later reads must see all that it sees.
-            message.commit = message.commit.min(applied);
-            if self.is_suspect
-                && matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgSnapshot)
-            {
-                message.context = SUSPECT.into();
-            }
-            // The follower copies a store by itself, and is told again at each heartbeat.
-            if message.msg_type == MessageType::MsgSnapshot {
-                self.node.report_snapshot(to.0, SnapshotStatus::Failure);
-            }
-            actions.push(Action::Send(to, Message::Raft(Box::new(message))));
+        for message in at_once {
+            let (to, message) = self.outgoing(message, applied);
+            actions.push(Action::Send(to, message));
         }
-        let addressed = |mut it: eraftpb::Message| {
-            let is_proven = self.is_proven && self.continuity.is_sure_of(MemberId(it.to));
-            if is_proven && it.msg_type == MessageType::MsgRequestVoteResponse {
-                it.context = PROVEN.into();
-            }
-            (MemberId(it.to), Message::Raft(Box::new(it)))
-        };
-        for (to, message) in after_writes.into_iter().map(addressed).chain(self.replies.drain(..)) {
+        for message in after_writes {
+            let (to, message) = self.outgoing(message, applied);
             self.writes.hold(to, message);
         }
+        self.replies.drain(..).for_each(|(to, message)| self.writes.hold(to, message));
         self.release(actions);
         Ok(committed)
+    }
+
+    /// Every message of raft-rs passes through here. It sorts them by what this member is at the end of
+    /// a batch of events, so a leader that was deposed in that batch has appends among the rest.
+    fn outgoing(&mut self, mut message: eraftpb::Message, applied: u64) -> (MemberId, Message) {
+        let to = MemberId(message.to);
+        // No store may get ahead of the leader's. A read that began while another member led may
+        // still be using that member's store, and later reads must see all that it sees.
+        message.commit = message.commit.min(applied);
+        match message.msg_type {
+            MessageType::MsgAppend | MessageType::MsgSnapshot
+                if self.replaces_in == Some(Term(message.term)) =>
+            {
+                message.context = REPLACES.into();
+            }
+            MessageType::MsgRequestVoteResponse
+                if self.is_proven && self.continuity.is_sure_of(to) =>
+            {
+                message.context = PROVEN.into();
+            }
+            _ => {}
+        }
+        // The follower copies a store by itself, and is told again at each heartbeat.
+        if message.msg_type == MessageType::MsgSnapshot {
+            self.node.report_snapshot(to.0, SnapshotStatus::Failure);
+        }
+        (to, Message::Raft(Box::new(message)))
     }
 
     pub(crate) fn leader(&self) -> Option<MemberId> {
@@ -262,8 +272,8 @@ impl<L: LogReader> Raft<L> {
         position.index > log.committed && !log.match_term(position.index, position.term.0)
     }
 
-    /// Whether `message` would replace entries with those of a suspect leader. These may be the last
-    /// copy of the writes that it lacks.
+    /// Whether `message` would replace entries, and does not say that it may. These may be the last
+    /// copy of writes that its sender lacks.
     pub(super) fn must_withstand(&self, message: &eraftpb::Message) -> bool {
         let log = &self.node.raft.raft_log;
         let differs =
@@ -272,7 +282,7 @@ impl<L: LogReader> Raft<L> {
         let is_copy = message.msg_type == MessageType::MsgSnapshot
             && log.last_index() > 0
             && self.lacks(LogPosition::of_snapshot(message.get_snapshot()));
-        message.context == SUSPECT && (is_copy || message.entries.iter().any(differs))
+        message.context != REPLACES && (is_copy || message.entries.iter().any(differs))
     }
 
     /// Empties the log, for a store that has reached a position which the log [lacks](Self::lacks).
