@@ -409,6 +409,7 @@
 - [The report told the operator to wipe a new shard that was well](bugs/fresh-shard-is-reported-as-used.md).
 - [On a full cluster, the repeat of a saved put got `StorageFull`](bugs/full-cluster-denies-a-saved-write.md).
 - [Deletes ended as unknown once every storage disk was full](bugs/full-disks-leave-deletes-unknown.md).
+- [Two full members still took a shard down](bugs/full-member-counts-as-having-room.md).
 - [A member that was too full to answer counted as having room](bugs/full-members-take-the-shard-down.md).
 - [A full shard stayed full after its keys had left](bugs/full-shard-stays-full.md).
 - [A gateway that missed a restore confirmed puts into a bucket that was gone](bugs/gateway-that-missed-a-restore-loses-writes.md).

@@ -188,10 +188,12 @@ impl Health {
     }
 
     /// Whether a disk is full, and no majority is known to have room. One full disk is a fault that
-    /// the shard outlives, but a member that is silent may be too full to answer.
+    /// the shard outlives, but a member that is silent may be too full to answer. One that has not
+    /// caught up may not have measured its disk yet, and a full one begins its run again and again.
     pub(super) fn is_shard_full(&self, is_full: bool) -> bool {
-        let with_room = self.peers.values().filter(|peer| !peer.pong.is_full).count();
-        let is_any_full = is_full || with_room < self.peers.len();
+        let has_room = |peer: &&Peer| !peer.pong.is_full && peer.pong.commit_us.is_some();
+        let with_room = self.peers.values().filter(has_room).count();
+        let is_any_full = is_full || self.peers.values().any(|peer| peer.pong.is_full);
         is_any_full && with_room + usize::from(!is_full) < self.majority
     }
 
@@ -242,6 +244,18 @@ mod tests {
             })
         };
         assert!(hands_over(&[20, 5, 10]) && !hands_over(&[90, 5, 10, 5, 20, 10]));
+    }
+
+    #[test]
+    fn p1_e_a_member_that_has_not_caught_up_does_not_count_as_having_room() {
+        let now = Instant::now();
+        let mut health = health(now);
+        let has_room = Pong { commit_us: Some(1), ..Pong::default() };
+        health.receive(MemberId(2), Pong { is_full: true, ..has_room }, now);
+        health.receive(MemberId(3), has_room, now);
+        assert!(!health.is_shard_full(false));
+        health.receive(MemberId(3), Pong { commit_us: None, ..has_room }, now);
+        assert!(health.is_shard_full(false), "it has yet to measure its disk");
     }
 
     #[test]

@@ -52,6 +52,8 @@ pub(super) struct Process {
     /// The states that the store has been in since the one on the disk.
     unflushed: Vec<MemoryStore>,
     is_copying: bool,
+    /// A bit for each member, by its id, whose last pong said that it was not fit to lead.
+    unfit: u8,
 }
 
 /// Something for a member.
@@ -151,6 +153,7 @@ impl World {
             unsynced: VecDeque::new(),
             unflushed: Vec::new(),
             is_copying: false,
+            unfit: 0,
         });
         self.on_start(seat);
         self.wake(seat, self.now);
@@ -284,9 +287,9 @@ impl World {
     }
 
     /// News of a full disk can be very late, so this asks only that some disks have been full, and
-    /// that most members have been full or do not answer the leader.
+    /// that most members have been full do not answer the leader, or have told it that they are behind.
     fn check_full(&mut self, leader: Seat) -> Verdict {
-        let unheard = self.process(leader).member.status().unheard;
+        let unheard = self.process(leader).member.status().unheard | self.process(leader).unfit;
         let was_full = |seat: &Seat| !self.members[*seat].full_until.is_zero();
         let full = self.seats().filter(was_full).count();
         let doubtful = self.seats().filter(|seat| was_full(seat) || unheard >> (seat + 1) & 1 == 1);
@@ -303,6 +306,9 @@ impl World {
             self.elections.on_reply(seat, from.0 as usize - 1);
         }
         let process = self.process(seat);
+        if let Input::Message(MemberId(id), Message::Pong(pong)) = &input {
+            process.unfit = process.unfit & !(1 << id) | u8::from(pong.commit_us.is_none()) << id;
+        }
         match input {
             Input::Message(from, message) => process.member.receive(from, message, now),
             Input::Refused(by) => process.member.refused_by(MemberId(by as u64 + 1), now),
