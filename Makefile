@@ -17,7 +17,7 @@ CORES := $(shell nproc)
 .PHONY: advisories bench build checker crates debug demo dist sim sim-shard sim-proof sim-mutants soak known-bugs licences format setup tuned clean
 .PHONY: ci-programs ci-tools fuzz fuzz-go fuzz-programs lint run-known-bugs
 .PHONY: other-test-programs python-test-programs rust-test-programs
-.PHONY: test test-dist test-packages test-programs test-python test-rustls test-s3 test-units
+.PHONY: test test-dist test-docs test-faults test-programs test-rustls test-simulators test-some test-suites
 
 ## Leaves target/release/keelhaul. It needs no Go.
 build: setup
@@ -61,34 +61,29 @@ bench: build
 	bench/compare/setup $(TARGET)/bench-venv
 	$(TARGET)/bench-venv/bin/python -m bench.compare compare $(BENCH)
 
-## Most tests wait far more than they compute, so their parts run side by side. The simulators use every
-## core and would starve them, so those come first. The fault suite has the machine to itself afterwards,
-## because it counts the calls that are answered in time.
-## One part can be run alone, after `make test-programs`: make test-rust/keeper test-go/sdk/go
+## Most tests wait far more than they compute, so many run at once: see .config/nextest.toml. The simulators
+## cannot be harmed by waiting, so they take whatever CPU is left over. The fault suite has the machine to itself
+## afterwards, because it counts the calls that are answered in time.
 test: test-programs
 	@status=0; \
-	$(SIDE_BY_SIDE) --jobs=$(TEST_JOBS) $(SIMULATORS:%=timed/test-rust/%) || status=1; \
-	scripts/timed tests $(SIDE_BY_SIDE) --jobs=$(TEST_JOBS) $(addprefix timed/,$(TEST_PARTS)) || status=1; \
-	$(SIDE_BY_SIDE) timed/test-rust/faults || status=1; \
+	$(SIDE_BY_SIDE) --jobs=3 timed/test-suites timed/test-simulators timed/test-docs || status=1; \
+	$(SIDE_BY_SIDE) timed/test-faults || status=1; \
+	[ "$$(id -u)" = 0 ] || echo "LEFT OUT: the tests that need root"; \
 	exit $$status
 
 timed/%:
 	@scripts/timed $* $(OWN_JOBS) $(MAKE) --no-print-directory $*
 
-# Each part runs many tests at once. More parts end a little sooner, but starve one another.
-TEST_JOBS ?= $(shell expr $(CORES) / 8 + 2)
 # Cargo would look for this make's job server, which is closed to it.
 OWN_JOBS := env -u MAKEFLAGS -u MFLAGS
 # Always the same packages, or Cargo would choose other features, and build everything again.
-CARGO_TEST := $(OWN_JOBS) $(CARGO) test --locked --workspace --exclude keelhaul-python --no-fail-fast
-RUST_SUITES := $(sort $(basename $(notdir $(wildcard bench/*/tests/* crates/*/tests/* testing/*/tests/* testing/system/*))))
-SIMULATORS := $(filter sim_%,$(RUST_SUITES))
-# The longest come first, so that none of them is left to run alone at the end.
-TEST_PARTS := test-python test-s3 $(GO_MODULES:%=test-go/%) test-units test-packages \
-	$(addprefix test-rust/,neighbours client keeper rollback security coding mirror recover $(filter-out faults $(SIMULATORS),$(RUST_SUITES)))
+TESTED := --locked --workspace --exclude keelhaul-python
+CARGO_TEST := $(OWN_JOBS) $(CARGO) test $(TESTED)
+QUEUE = $(OWN_JOBS) $(CARGO) nextest run $(TESTED) --test-threads=$(TEST_PLACES)
+TEST_PLACES ?= $(shell expr $(CORES) \* 3 / 2)
 
 test-programs: setup
-	scripts/setup debian drives go nspawn observers venv
+	scripts/setup debian drives go nextest nspawn observers venv
 	@$(SIDE_BY_SIDE) --jobs=3 rust-test-programs other-test-programs python-test-programs
 
 rust-test-programs:
@@ -102,35 +97,31 @@ python-test-programs:
 	$(OWN_JOBS) sdk/python/install $(TARGET) dev
 	rm -rf $(TARGET)/test-wheel && cp -r $(TARGET)/python-dev/wheel $(TARGET)/test-wheel
 
-test-rust/%:
-	$(CARGO_TEST) --test $*
+## Some of the tests, after `make test-programs`: make test-some TESTS='binary(keeper) | test(python::)'
+test-some:
+	$(QUEUE) -E '$(TESTS)'
+
+test-suites:
+	$(QUEUE) -E 'not binary(/^(sim_.*|faults)$$/)'
+
+test-simulators:
+	nice -n 19 $(QUEUE) -E 'binary(/^sim_/)'
+
+test-faults: TEST_PLACES = $(CORES)
+test-faults:
+	$(QUEUE) -E 'binary(faults)'
+
+test-docs:
+	$(CARGO_TEST) --doc
 
 ## The transport's tests again, with rustls's record layer at both ends.
 test-rustls:
-	KEELHAUL_TEST_RUSTLS=1 $(CARGO_TEST) --test transport
+	KEELHAUL_TEST_RUSTLS=1 $(QUEUE) -E 'binary(transport)'
 
-test-go/%:
-	go -C $* test -count=1 -vet=off ./...
-
-## The first tries the packages of the debug build, and the second those of `make dist`.
-test-packages:
-	scripts/dist $(TARGET)/debug/keelhaul $(TARGET)/test-wheel/*.whl $(TARGET)/dist
-	PACKAGES=$(TARGET)/dist python3 -m unittest discover testing/packages
-
+## Installs and tries the packages of `make dist`. `make test` does that with the debug build's.
 test-dist: dist
 	scripts/setup ffmpeg nspawn observers
 	PACKAGES=$(CURDIR)/dist python3 -m unittest discover testing/packages
-
-test-python:
-	$(OWN_JOBS) sdk/python/run-tests $(TARGET)
-
-test-s3:
-	testing/interop/run $(TARGET)
-
-test-units:
-	$(CARGO_TEST) --lib --bins
-	$(CARGO_TEST) --doc
-	python3 -m unittest bench.compare.test_bench
 
 ## The tests of the bugs that are still open, which are expected to fail; needs root.
 known-bugs: build checker test-programs run-known-bugs
@@ -232,7 +223,7 @@ format: $(RUFF)
 
 ## All that .ci/run installs. Two installers cannot run at once, so this comes before the builds.
 ci-tools:
-	scripts/setup clippy debian deny drives ffmpeg fuzz go nspawn observers rustfmt sdks venv
+	scripts/setup clippy debian deny drives ffmpeg fuzz go nextest nspawn observers rustfmt sdks venv
 
 ## All that .ci/run compiles or lints.
 ci-programs:

@@ -40,8 +40,7 @@ fn a_gateway_serves_more_storage_nodes_than_its_memory_has_links_for() {
 async fn a_gateway_of_a_gibibyte_keeps_both_links_to_each_of_4000_disks_open() {
     const DISKS: u32 = 4000;
     keelhaul_node::process::raise_file_limit();
-    let cluster =
-        Cluster::builder().gateways(1).storage(3).set("storage.node.memory=2GiB").busy().start();
+    let cluster = Cluster::builder().gateways(1).storage(3).set("storage.node.memory=2GiB").start();
     let file = cluster.dir().join("nodes/gateway-0/config.toml");
     let config: keelhaul_gateway::Config = keelhaul_node::config::load(&file, &[]).unwrap();
     let own = keelhaul_node::Config { metrics: None, memory: Some(Size::gib(1)), ..config.node };

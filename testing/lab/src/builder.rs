@@ -12,7 +12,6 @@ use crate::Cluster;
 pub struct Builder {
     pub(crate) arguments: Vec<String>,
     pub(crate) environment: Vec<(String, String)>,
-    pub(crate) is_busy: bool,
     pub(crate) is_caching: bool,
 }
 
@@ -52,11 +51,6 @@ impl Builder {
     pub fn env(mut self, name: &str, value: &str) -> Self {
         self.environment.push((name.into(), value.into()));
         self
-    }
-
-    /// Its load needs more than a core, so a small machine runs one such cluster at a time.
-    pub fn busy(self) -> Self {
-        Self { is_busy: true, ..self }
     }
 
     /// Its gateways have their cache. Otherwise every read shows what the storage nodes have, so that

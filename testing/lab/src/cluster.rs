@@ -13,7 +13,6 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use crate::crashes::Crashes;
-use crate::permit::Permit;
 use crate::programs::stdout_of;
 use crate::wait::comes_true;
 use crate::{Builder, TIMEOUT, keelhaul, wait_until};
@@ -36,7 +35,6 @@ pub struct Cluster {
     launches: Mutex<BTreeMap<String, Launch>>,
     janitor: Child,
     crashes: Mutex<Crashes>,
-    _permit: Permit,
 }
 
 /// What sets one node's process apart from the others.
@@ -146,7 +144,6 @@ impl Cluster {
     }
 
     fn empty(builder: &Builder) -> Self {
-        let permit = Permit::take(builder.is_busy);
         let environment = builder.environment.clone();
         let dir = tempfile::Builder::new().prefix("keelhaul-test-").tempdir();
         let dir = dir.expect("a temporary folder").keep();
@@ -156,7 +153,7 @@ impl Cluster {
         // In a group of its own, so that it survives whatever ends the test's.
         let janitor = janitor.process_group(0).spawn().expect("sh");
         let crashes = Mutex::new(Crashes::watch(&dir));
-        Self { dir, environment, launches: Mutex::default(), janitor, crashes, _permit: permit }
+        Self { dir, environment, launches: Mutex::default(), janitor, crashes }
     }
 
     /// The cluster's folder. Tests may keep their own files in it.

@@ -24,7 +24,6 @@ mod front;
 pub mod harness;
 mod job;
 mod lab;
-mod permit;
 mod programs;
 mod relay;
 mod wait;

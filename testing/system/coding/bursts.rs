@@ -205,7 +205,7 @@ fn p5_g_l_seven_thousand_silent_uploads_also_give_back_enough_for_others_to_be_c
 fn seven_thousand_uploads(stop: Stop) {
     const BUDGET: usize = 256 * MIB;
 
-    let cluster = Harness::start(nodes(7).gateway_memory(&format!("{BUDGET}B")).busy());
+    let cluster = Harness::start(nodes(7).gateway_memory(&format!("{BUDGET}B")));
     save(&cluster, "before", [8 * MIB]);
     let pid = cluster.node("gateway-0").pid.unwrap();
     let idle = resident_bytes(pid);

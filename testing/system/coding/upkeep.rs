@@ -105,7 +105,7 @@ fn a_cluster_grows_into_coding_and_cannot_be_drained_below_it() {
 
 #[test]
 fn p1_c_a_cluster_grows_through_both_schemes_and_shrinks_again_while_clients_write() {
-    let cluster = Harness::start(nodes(6).busy());
+    let cluster = Harness::start(nodes(6));
     let wait_scheme = |scheme| cluster.wait_status(scheme, |status| status["scheme"] == scheme);
     cluster.under_load(|| {
         change(&cluster, "add", &["storage"]);

@@ -30,9 +30,11 @@ const LONGEST_WAIT: Duration = Duration::from_secs(6);
 /// it, so this must be used before a lab is entered.
 static PUPPET: LazyLock<PathBuf> = LazyLock::new(|| {
     let puppet = keelhaul().with_file_name("keelhaul-puppet");
-    let mut go = Command::new("go");
+    // Tests in several processes may all build it at once.
+    let mut go = Command::new("flock");
+    go.arg(puppet.with_extension("lock"));
     go.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../sdk/go"));
-    go.args(["build", "-buildvcs=false", "-o"]).arg(&puppet).arg("./internal/puppet");
+    go.args(["go", "build", "-buildvcs=false", "-o"]).arg(&puppet).arg("./internal/puppet");
     assert!(go.status().expect("go").success(), "{go:?}");
     puppet
 });

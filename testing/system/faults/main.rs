@@ -89,7 +89,7 @@ fn p1_b_every_storage_node_and_catalog_member_can_lose_its_disk_in_turn() {
 #[test]
 fn p1_a_a_power_cut_does_not_bring_back_the_database_that_a_refill_replaced() {
     const LEAST_ENTRIES: f64 = 10_500.0;
-    Lab::run(Cluster::builder().gateways(1).storage(3).busy(), |lab| {
+    Lab::run(Cluster::builder().gateways(1).storage(3), |lab| {
         let workload = lab.dir().join("entries.toml").display().to_string();
         std::fs::write(&workload, include_str!("entries.toml")).expect("a workload file");
         lab.run(&["mb", "kh://precious"]);

@@ -33,10 +33,7 @@ impl Site {
         }
     }
 
-    /// Only so many clusters may run. If several tests each had some and waited for more, none would go on.
     pub(crate) fn several<const N: usize>(starts: [fn() -> Cluster; N]) -> [Self; N] {
-        static TURN: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
-        let _turn = TURN.lock();
         starts.map(|start| Self::of(start()))
     }
 

@@ -61,7 +61,7 @@ impl Scene {
     }
 
     pub(crate) async fn of(cluster: Builder) -> Self {
-        let cluster = cluster.catalog_shards(1).set("gateway.node.threads=2").busy();
+        let cluster = cluster.catalog_shards(1).set("gateway.node.threads=2");
         let cluster = cluster.gateway_memory(&format!("{BUDGET}B")).start();
         let farm = Farm::on(cluster, |config| config.connections = 1).await;
         let token = Config::load(farm.cluster.client_config()).unwrap().token;

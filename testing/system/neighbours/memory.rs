@@ -63,7 +63,7 @@ async fn farm(gateway_budget: usize) -> Farm {
 }
 
 async fn farm_of(cluster: Builder, gateway_budget: usize) -> Farm {
-    let cluster = cluster.gateways(1).storage(3).catalog_shards(1).busy();
+    let cluster = cluster.gateways(1).storage(3).catalog_shards(1);
     let cluster = cluster.set(&format!("storage.node.memory={}B", STORAGE_BUDGET + PROGRAM));
     Farm::on(cluster.gateway_memory(&format!("{gateway_budget}B")).start(), |_| {}).await
 }
@@ -161,7 +161,7 @@ async fn p5_l_requests_that_wait_for_the_catalog_stay_within_the_budgets() {
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_l_a_gateways_whole_process_stays_within_its_memory() {
     let memory = 80 * MIB;
-    let cluster = Cluster::builder().caching().gateways(1).storage(3).catalog_shards(1).busy();
+    let cluster = Cluster::builder().caching().gateways(1).storage(3).catalog_shards(1);
     let cluster = cluster.set(&format!("gateway.node.memory={memory}B"));
     let farm = Farm::on(cluster.start(), |config| config.connections = 8).await;
     let body = random_bytes(1, MIB);
@@ -219,7 +219,7 @@ fn more_memory_never_gives_a_gateway_a_smaller_budget() {
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_l_a_storage_nodes_write_buffers_stay_within_its_budget() {
     let budget = 32 * MIB;
-    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).busy();
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1);
     let cluster =
         cluster.set(&format!("storage.node.memory={}B", budget + PROGRAM)).gateway_memory("1GiB");
     let farm = Farm::on(cluster.start(), |config| config.connections = 4).await;

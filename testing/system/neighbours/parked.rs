@@ -98,7 +98,7 @@ async fn assert_cheap(most_bytes: usize, park: impl AsyncFn(&Rude, &Connection) 
     // With seven nodes, an upload is ready to be erasure-coded, which costs it a little more.
     // Each thread keeps free pages, which no stream makes more of. It would also keep a cache of the
     // allocator's, whose size at any moment is a matter of chance.
-    let cluster = Cluster::builder().caching().gateways(1).storage(7).catalog_shards(1).busy();
+    let cluster = Cluster::builder().caching().gateways(1).storage(7).catalog_shards(1);
     let cluster = cluster.set("gateway.node.threads=2").gateway_memory("256MiB");
     let cluster = cluster.env("_RJEM_MALLOC_CONF", "tcache:false");
     let farm = Farm::on(cluster.start(), |_| {}).await;

@@ -62,7 +62,7 @@ async fn loiter(mut tcp: TcpStream, manner: &Manner) -> io::Result<u64> {
 /// These tests run one at a time, because together they would use up the process's open files.
 async fn farm() -> (MutexGuard<'static, ()>, Farm) {
     static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
-    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).busy();
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1);
     (ONE_AT_A_TIME.lock().await, Farm::on(cluster.start(), |_| {}).await)
 }
 

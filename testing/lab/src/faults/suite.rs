@@ -107,7 +107,7 @@ impl<'a> Suite<'a> {
     /// Runs `faults` under load. Then reads every key back, as it is and again after a power cut
     /// of the whole cluster, which empties the gateways' caches. Gives `None` if there can be no [`Lab`] here.
     pub fn run(plan: &Plan, faults: impl FnOnce(&mut Suite) + Send) -> Option<Summary> {
-        Lab::run(plan.cluster.clone().busy().caching(), |lab| {
+        Lab::run(plan.cluster.clone().caching(), |lab| {
             let mut suite = Suite::new(lab, plan);
             faults(&mut suite);
             suite.finish()
