@@ -18,6 +18,9 @@ process so. `/servez` has the old meaning, for `cluster start`, and systemd is s
 
 **Cost.** No storage node becomes ready while no keeper leads, or while one of its groups has a dead member. The leader makes a report every 15 s.
 
-**Test.** `p1_h_disks_that_are_replaced_in_turn_by_readyz_lose_nothing`, `p1_h_an_empty_disk_is_not_ready_while_the_others_cannot_say_what_it_lacks`.
+**The other way round,** `cluster restart` waited for health, which a cluster with one dead disk never has. The report now says `may_stop_a_domain`, which forgives only
+a dead storage node that has no part in any group and is no shard's witness. The links between the others are still tried.
+
+**Test.** `p1_h_a_rolling_restart_ends_beside_a_dead_disk_once_that_has_been_rebuilt`, `p1_h_disks_that_are_replaced_in_turn_by_readyz_lose_nothing`, `p1_h_an_empty_disk_is_not_ready_while_the_others_cannot_say_what_it_lacks`.
 
 **Topic:** In the keeper and storage.

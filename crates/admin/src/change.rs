@@ -251,8 +251,10 @@ impl Applied {
 
 /// Waits until any one of the topology's failure domains may be stopped. The cluster keeps copies
 /// apart only by the domains that it has been told of, so those must be the same.
-async fn await_healthy(client: &Client, topology: &Topology) -> anyhow::Result<()> {
-    let report = await_nothing(client, |report| report.problems.clone()).await?;
+async fn await_leave_to_stop(client: &Client, topology: &Topology) -> anyhow::Result<Report> {
+    let obstacles =
+        |it: &Report| if it.may_stop_a_domain { Vec::new() } else { it.problems.clone() };
+    let report = await_nothing(client, obstacles).await?;
     ensure!(
         report.protocol == keelhaul_mux::tls::NODE_PROTOCOL,
         "the cluster runs a version of Keelhaul that cannot work together with this one, so its nodes \
@@ -268,7 +270,7 @@ async fn await_healthy(client: &Client, topology: &Topology) -> anyhow::Result<(
              apply the topology first"
         );
     }
-    Ok(())
+    Ok(report)
 }
 
 /// Waits until `obstacles` finds none in a report, and meanwhile shows them. Gives that report.
@@ -305,8 +307,8 @@ fn may_pass(error: &anyhow::Error) -> bool {
     error.downcast_ref().is_some_and(|error: &keelhaul_client::Error| !error.is_lasting())
 }
 
-/// Calls `restart` on all nodes from the one called `from`, some at a time, and waits for health
-/// before each batch and after the last.
+/// Calls `restart` on all nodes from the one called `from`, some at a time, and waits for leave to
+/// stop a domain before each batch and after the last.
 pub async fn restart_in_turn(
     client: &Client,
     topology: &Topology,
@@ -327,7 +329,14 @@ pub async fn restart_in_turn(
         );
     }
     for batch in &batches[first..] {
-        await_healthy(client, topology).await?;
+        let Report { rebuilt_nodes, .. } = await_leave_to_stop(client, topology).await?;
+        let (dead, batch): (Vec<&Node>, Vec<_>) =
+            batch.iter().partition(|node| rebuilt_nodes.contains(&node.name));
+        dead.iter()
+            .for_each(|it| note!("leaving out {}, which is dead and has been rebuilt", it.name));
+        if batch.is_empty() {
+            continue;
+        }
         let names: Vec<_> = batch.iter().map(|node| node.name.as_str()).collect();
         note!("restarting {}", names.join(" "));
         // The cluster's health says nothing of fronts and mirrors.
@@ -349,14 +358,14 @@ pub async fn restart_in_turn(
                 node.name
             );
         }
-        restart(batch)?;
+        restart(&batch)?;
         let began = Instant::now();
         while let Some(node) = watched.filter(|node| !is_ready(node)) {
             ensure!(began.elapsed() < PROCESS_TIMEOUT, "{} has not come back", node.name);
             tokio::time::sleep(REFRESH / 4).await;
         }
     }
-    await_healthy(client, topology).await
+    await_leave_to_stop(client, topology).await.map(drop)
 }
 
 /// A domain has at most one copy of a chunk and a minority of a shard, so its nodes of those

@@ -13,6 +13,10 @@ pub struct Report {
     /// Every node is up and caught up, and every chunk has all its copies or pieces, each in
     /// its own failure domain. A keeper leads, and has audited the storage nodes that run now.
     pub healthy: bool,
+    /// It is healthy, or would be but for `rebuilt_nodes`. So any one failure domain may be stopped.
+    pub may_stop_a_domain: bool,
+    /// The storage nodes that are dead, and all of whose data and duties others have taken over.
+    pub rebuilt_nodes: Vec<String>,
     /// Copies on nodes that are down do not count, and those in one failure domain count as one.
     /// When it is large, it is an estimate.
     pub under_replicated_chunks: u64,

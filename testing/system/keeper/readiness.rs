@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use keelhaul_lab::harness::Harness;
 use keelhaul_lab::{Cluster, wait_until};
 
 fn is_ready(cluster: &Cluster, node: &str) -> bool {
@@ -60,4 +61,28 @@ fn p1_h_an_empty_disk_is_not_ready_while_the_others_cannot_say_what_it_lacks() {
     cluster.start_all();
     wait_until("it is ready", || is_ready(&cluster, "storage-0"));
     wait_until("it is healthy", || of_keepers(&cluster, "keelhaul_keeper_healthy") == 1.0);
+}
+
+#[test]
+fn p1_h_a_rolling_restart_ends_beside_a_dead_disk_once_that_has_been_rebuilt() {
+    let builder = Cluster::builder().storage(4).catalog_shards(1);
+    let cluster = Harness::start(builder.set("keeper.dead_after=10s"));
+    cluster.fill("before", 50);
+    cluster.wait_healthy();
+    let before = cluster.nodes();
+    cluster.kill("storage-1");
+    let status = cluster.admin_status();
+    assert!(status["may_stop_a_domain"] == false || status["under_replicated_chunks"] == 0);
+
+    cluster.run(&["cluster", "restart", cluster.dir().to_str().unwrap()]);
+    for old in before {
+        let now = cluster.node(&old.name).pid;
+        assert!(now != old.pid && now.is_some() == (old.name != "storage-1"), "{}", old.name);
+    }
+    cluster.wait_status("it is unhealthy, but only for that", |status| {
+        status["healthy"] == false
+            && status["may_stop_a_domain"] == true
+            && status["rebuilt_nodes"] == serde_json::json!(["storage-1"])
+    });
+    cluster.verify();
 }

@@ -94,8 +94,13 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let gateways = map.gateways.iter().zip(reaches);
     let gateways =
         gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards, &members));
+    let rebuilt = rebuilt_nodes(&survey, &standings);
     let nodes = check_nodes(gateways.chain(keepers).collect(), members, &survey, &mut problems);
-    problems.extend(broken_links(keeper, &survey, &standings, &shards).await);
+    // Until the end, the problems are only those that forbid a stop.
+    let is_harmless =
+        |it: &mut String| rebuilt.iter().any(|name| it.starts_with(&format!("{name}: ")));
+    let harmless = Vec::from_iter(problems.extract_if(.., is_harmless));
+    problems.extend(broken_links(keeper, &survey, &standings, &shards, &rebuilt).await);
     problems.extend(audit_problems(&survey));
     let short = check_chunks(keeper, &survey, &mut problems).await;
     let moves = moves::Outlook::of(&survey, &keeper.config);
@@ -108,8 +113,12 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     changes.extend(standings.changes(&map));
     let fullest = survey.fullest();
     let (percent_full, capacity) = capacity::of(&survey);
+    let may_stop_a_domain = problems.is_empty();
+    problems.extend(harmless);
     let report = Report {
         healthy: problems.is_empty(),
+        may_stop_a_domain,
+        rebuilt_nodes: rebuilt,
         under_replicated_chunks: short + map.keeper.lost_chunks + map.keeper.unreachable_chunks,
         lost_chunks: map.keeper.lost_chunks,
         lost_objects: listed(&map.keeper.lost_objects),
@@ -144,19 +153,32 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     (report, awaited_audit(&survey))
 }
 
+/// The storage nodes that are dead, and on which no group and no shard relies any more.
+fn rebuilt_nodes(survey: &Survey, standings: &Standings) -> Vec<String> {
+    let has_part = |id| {
+        survey.map.groups.iter().any(|it| it.members.contains(&id) || it.leavers.contains(&id))
+    };
+    let dead =
+        survey.map.storage_nodes.iter().filter(|it| it.down && survey.status(it.id).is_none());
+    let rebuilt = dead.filter(|it| !has_part(it.id) && !standings.may_rely_on(&it.name));
+    rebuilt.map(|it| it.name.clone()).collect()
+}
+
 /// A node that is down or failing has been named, and would only be waited for.
 async fn broken_links(
     keeper: &Keeper,
     survey: &Survey,
     standings: &Standings,
     shards: &[ShardReport],
+    rebuilt: &[String],
 ) -> Vec<String> {
     let mut problems = Vec::new();
     if shards.iter().all(|it| it.members_up == it.members) {
         problems.extend(standings.broken_links(keeper, survey).await);
     }
     let is_well = |id| survey.status(id).is_some_and(|it| it.health() != Health::Failing);
-    if survey.map.storage_nodes.iter().all(|node| is_well(node.id)) {
+    if survey.map.storage_nodes.iter().all(|node| is_well(node.id) || rebuilt.contains(&node.name))
+    {
         problems.extend(storage_links::broken(keeper, &survey.map).await);
     }
     problems

@@ -56,6 +56,11 @@ impl Standings {
         join_all(checks).await.concat()
     }
 
+    pub(super) fn may_rely_on(&self, node: &str) -> bool {
+        let may_list = |it: &Standing| it.is_changing || listed(it).any(|it| it.name == node);
+        !self.1.is_empty() || self.0.iter().any(|(_, standing)| may_list(standing))
+    }
+
     pub(super) fn any_is_stopped(&self) -> bool {
         self.0.iter().any(|(_, standing)| standing.phase() == Phase::Stopped)
     }

@@ -13,7 +13,7 @@ pub(super) async fn broken(keeper: &Keeper, map: &ClusterMap) -> Vec<String> {
 
 /// To drain a node is the way to do without one that is cut off.
 fn staying(map: &ClusterMap) -> impl Iterator<Item = &StorageNode> {
-    map.storage_nodes.iter().filter(|node| !node.draining)
+    map.storage_nodes.iter().filter(|node| !node.draining && !node.down)
 }
 
 async fn check(keeper: &Keeper, map: &ClusterMap, node: &StorageNode) -> Option<String> {

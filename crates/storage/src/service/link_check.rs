@@ -29,7 +29,7 @@ pub(super) type Reached = HashMap<NodeId, Instant>;
 impl StorageService {
     pub(super) async fn broken_links(&self) -> BrokenLinks {
         let (map, reached) = (self.map.lock().clone(), self.reached.lock().clone());
-        let others = map.storage_nodes.iter().filter(|node| node.name != self.name);
+        let others = map.storage_nodes.iter().filter(|node| node.name != self.name && !node.down);
         let mut due = Vec::from_iter(others.map(|node| node.id));
         due.retain(|id| reached.get(id).is_none_or(|at| at.elapsed() >= TRUSTED_FOR));
         // Or every node of a large cluster would dial the same few.
