@@ -174,7 +174,8 @@ async fn p5_l_a_gateways_whole_process_stays_within_its_memory() {
     stream::iter(0..256).for_each_concurrent(128, put_and_read).await;
     let peak = status_bytes(farm.cluster.node("gateway-0").pid.unwrap(), "VmHWM:").unwrap();
     println!("it has held {} MiB", peak / MIB);
-    assert!(peak <= memory);
+    // It is about 58 MiB, so a smaller excess than the promise allows is noticed too.
+    assert!(peak <= memory - 8 * MIB);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -85,3 +85,17 @@ impl Site {
         Ok(json)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn each_thing_that_a_stream_can_wait_for_has_a_colour() {
+        let (script, style) = (include_str!("page/page.js"), include_str!("page/page.css"));
+        let list = script.lines().find(|line| line.starts_with("const WAITS")).unwrap();
+        for wait in list.split('"').skip(1).step_by(2) {
+            let mut rules = style.lines().filter_map(|line| line.split_once(" { --hue"));
+            let class = format!(".{wait}");
+            assert!(rules.any(|(them, _)| them.split(", ").any(|it| it == class)), "{wait}");
+        }
+    }
+}
