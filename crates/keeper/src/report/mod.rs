@@ -97,9 +97,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let rebuilt = rebuilt_nodes(&survey, &standings);
     let nodes = check_nodes(gateways.chain(keepers).collect(), members, &survey, &mut problems);
     // Until the end, the problems are only those that forbid a stop.
-    let is_harmless =
-        |it: &mut String| rebuilt.iter().any(|name| it.starts_with(&format!("{name}: ")));
-    let harmless = Vec::from_iter(problems.extract_if(.., is_harmless));
+    let harmless = take_those_of(&rebuilt, &mut problems);
     problems.extend(broken_links(keeper, &survey, &standings, &shards, &rebuilt).await);
     problems.extend(audit_problems(&survey));
     let short = check_chunks(keeper, &survey, &mut problems).await;
@@ -120,10 +118,6 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         may_stop_a_domain,
         rebuilt_nodes: rebuilt,
         under_replicated_chunks: short + map.keeper.lost_chunks + map.keeper.unreachable_chunks,
-        lost_chunks: map.keeper.lost_chunks,
-        lost_objects: listed(&map.keeper.lost_objects),
-        unreachable_chunks: map.keeper.unreachable_chunks,
-        unreachable_objects: listed(&map.keeper.unreachable_objects),
         collection_held: map.keeper.restored.is_some() || standings.any_is_stopped(),
         problems,
         warnings,
@@ -134,23 +128,35 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         percent_full,
         capacity,
         work,
+        coded_bytes: fullest.iter().filter(|it| it.column.is_coded()).map(|it| it.bytes).sum(),
+        changes,
+        obstacles: obstacles::all(keeper, &survey, &standings).await,
+        audit_is_due: !survey.unaudited_events(&map).is_empty(),
+        reported_by: keeper.node.name().to_owned(),
+        shards,
+        nodes,
+        ..of_map(&map)
+    };
+    (report, awaited_audit(&survey))
+}
+
+/// The part of a report that the map alone gives.
+fn of_map(map: &ClusterMap) -> Report {
+    Report {
+        lost_chunks: map.keeper.lost_chunks,
+        lost_objects: listed(&map.keeper.lost_objects),
+        unreachable_chunks: map.keeper.unreachable_chunks,
+        unreachable_objects: listed(&map.keeper.unreachable_objects),
         copies: map.groups.first().map_or(0, |group| group.members.len()),
         scheme: map.scheme().to_string(),
-        coded_bytes: fullest.iter().filter(|it| it.column.is_coded()).map(|it| it.bytes).sum(),
         groups: map.groups.len(),
         moving_groups: map.groups.iter().filter(|group| !group.leavers.is_empty()).count(),
         map_epoch: map.epoch,
         roster_revision: map.roster_revision,
         protocol: keelhaul_mux::tls::NODE_PROTOCOL,
-        changes,
-        obstacles: obstacles::all(keeper, &survey, &standings).await,
         left_out: map.keeper.left_out.clone(),
-        audit_is_due: !survey.unaudited_events(&map).is_empty(),
-        reported_by: keeper.node.name().to_owned(),
-        shards,
-        nodes,
-    };
-    (report, awaited_audit(&survey))
+        ..Report::default()
+    }
 }
 
 /// The storage nodes that are dead, and on which no group and no shard relies any more.
@@ -162,6 +168,11 @@ fn rebuilt_nodes(survey: &Survey, standings: &Standings) -> Vec<String> {
         survey.map.storage_nodes.iter().filter(|it| it.down && survey.status(it.id).is_none());
     let rebuilt = dead.filter(|it| !has_part(it.id) && !standings.may_rely_on(&it.name));
     rebuilt.map(|it| it.name.clone()).collect()
+}
+
+fn take_those_of(nodes: &[String], problems: &mut Vec<String>) -> Vec<String> {
+    let is_theirs = |it: &mut String| nodes.iter().any(|name| it.starts_with(&format!("{name}: ")));
+    problems.extract_if(.., is_theirs).collect()
 }
 
 /// A node that is down or failing has been named, and would only be waited for.
