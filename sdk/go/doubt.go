@@ -56,7 +56,8 @@ func (o *operation) wordOf(err error) word {
 	case code == ErrKeyReused && o.doubt.bodyMayChange:
 		return saysNever
 	case code == ErrKeyReused, code == ErrConditionFailed, code == ErrNotFound, code == ErrBucketExists, code == ErrBucketNotEmpty,
-		code == ErrBucketNotFound && answer.foundNothing, code == ErrForbidden && answer.locked:
+		code == ErrBucketNotFound && answer.foundNothing, code == ErrForbidden && answer.locked,
+		code == ErrVersionGone && o.request.GetSet() != nil:
 		return saysResult
 	case code == ErrUploadNotFound,
 		code == ErrBucketNotFound && (o.endsWithBucket() || (isChosen && answer.generation == nil)),

@@ -34,6 +34,7 @@ func TestO14TheSharedOutcomes(t *testing.T) {
 		"part":          {Operation: &pb.Request_Put{Put: &pb.Put{Part: &pb.PartId{}}}},
 		"delete":        {Operation: &pb.Request_Delete{Delete: &pb.Delete{}}},
 		"copy":          {Operation: &pb.Request_Copy{Copy: &pb.Copy{}}},
+		"set":           {Operation: &pb.Request_Set{Set: &pb.Set{}}},
 		"complete":      {Operation: &pb.Request_CompleteMultipart{CompleteMultipart: &pb.CompleteMultipart{}}},
 		"abort":         {Operation: &pb.Request_AbortMultipart{AbortMultipart: &pb.AbortMultipart{}}},
 		"create bucket": {Operation: &pb.Request_CreateBucket{CreateBucket: &pb.CreateBucket{}}},

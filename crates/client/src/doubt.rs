@@ -17,6 +17,8 @@ pub(crate) struct Doubt {
     attempts: u32,
     /// The request cannot take effect in a bucket that is made later.
     ends_with_bucket: bool,
+    /// It is a set, for which a version that has gone is a result (O-134).
+    is_set: bool,
     /// Each attempt reads the body anew, so the key's result may be that of an earlier one's bytes.
     pub(crate) body_may_change: bool,
 }
@@ -52,6 +54,7 @@ enum Word {
 
 impl Doubt {
     pub(crate) fn note_request(&mut self, request: &Request) {
+        self.is_set = matches!(request, Request::Set(_));
         self.ends_with_bucket = match request {
             // Its upload ends with the bucket (O-69).
             Request::Put(put) => put.part.is_some(),
@@ -94,8 +97,9 @@ impl Doubt {
         match fault {
             Fault::Answered(error) => match error.kind {
                 Kind::KeyReused if self.body_may_change => Word::Never,
-                // Of all writes, only a copy can end with `NotFound`.
+                // Of all writes, only a copy or a set can end with `NotFound`.
                 Kind::KeyReused | Kind::ConditionFailed | Kind::NotFound => Word::Result,
+                Kind::VersionGone if self.is_set => Word::Result,
                 Kind::BucketExists | Kind::BucketNotEmpty => Word::Result,
                 Kind::BucketNotFound if error.found_nothing => Word::Result,
                 Kind::Forbidden if error.locked => Word::Result,
@@ -143,6 +147,7 @@ mod tests {
             "part" => Request::Put(Put { part: Some(Default::default()), ..Put::default() }),
             "delete" => Request::Delete(Default::default()),
             "copy" => Request::Copy(Default::default()),
+            "set" => Request::Set(Default::default()),
             "complete" => Request::CompleteMultipart(Default::default()),
             "abort" => Request::AbortMultipart(Default::default()),
             "create bucket" => Request::CreateBucket(Default::default()),
