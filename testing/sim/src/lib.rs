@@ -3,10 +3,12 @@
 //! A *history* is one such run. The same seed and the same source always give the same history, so
 //! every failure can be replayed. `docs/testing/simulator.md` says how.
 //!
-//! This library simulates one catalog shard, in two ways. The program beside it also simulates a whole cluster.
+//! This library simulates one catalog shard, in two ways, and has the [`model`] of a bucket. The program
+//! beside it also simulates a whole cluster.
 
 mod batch;
 mod log;
+pub mod model;
 pub mod proof;
 pub mod shard;
 

@@ -93,17 +93,13 @@ fn p1_h_restarts_in_turn_cost_no_pass_and_hasty_ones_hide_no_loss() {
 }
 
 #[test]
-fn v_kept_versions_outlast_faults_and_all_others_are_freed() {
-    build_checker();
+fn v_features_that_meet_on_one_name_keep_to_the_model() {
     let run = |seed: u64| {
-        let arguments = ["history", &seed.to_string(), "--only-versions"];
+        let arguments = ["history", &seed.to_string(), "--only-model"];
         report(&Command::new(PROGRAM).args(arguments).output().expect("the simulator"))
     };
-    for_each_seed(0..2, 2, run, |seed, report| {
+    for_each_seed(0..8, 4, run, |seed, report| {
         assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
-        assert!(
-            report["counts"]["versions: undo ok"].as_u64() > Some(0),
-            "seed {seed} undid nothing"
-        );
+        assert!(report["counts"]["model: Put Done"].as_u64() > Some(0), "seed {seed} did nothing");
     });
 }

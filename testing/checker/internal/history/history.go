@@ -21,8 +21,6 @@ type History struct {
 	Attempts   int
 	Operations []*Operation
 	Readers    []*Reader
-	// Steps are the calls on each name that has kept versions, in order.
-	Steps map[string][]Step
 
 	byID      map[string]*Operation
 	byKey     map[scopedKey]*Operation
@@ -61,7 +59,7 @@ type scopedKey struct {
 
 // New returns an empty history. Give it each file with Read, and then call Finish.
 func New() *History {
-	return &History{Steps: map[string][]Step{}, byID: map[string]*Operation{}, byKey: map[scopedKey]*Operation{}, clocks: map[string]*Clock{}}
+	return &History{byID: map[string]*Operation{}, byKey: map[scopedKey]*Operation{}, clocks: map[string]*Clock{}}
 }
 
 // Named returns the operation that has this id, or nil.
@@ -142,8 +140,6 @@ func (h *History) add(line *Line) error {
 		h.clock.Bounds = append(h.clock.Bounds, line.Bounds)
 	case line.Type == "feed" && h.inSection:
 		return h.addFeedPage(line)
-	case line.Type == "version" && h.inSection:
-		return h.addStep(line)
 	case line.Type == "end" && h.inSection:
 		h.inSection = false
 	case line.Type == "attempt" && h.inSection:
@@ -190,7 +186,7 @@ func (h *History) addAttempt(line *Line) error {
 // Finish puts attempts and calls in order, and makes sure that none is missing or there twice.
 // It then puts all times on one clock.
 func (h *History) Finish() error {
-	if len(h.Operations)+len(h.Steps) == 0 {
+	if len(h.Operations) == 0 {
 		return errors.New("the history has no operations")
 	}
 	for _, operation := range h.Operations {

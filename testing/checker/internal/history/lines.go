@@ -26,8 +26,6 @@ type Line struct {
 	More     bool     `json:"more"`
 	Failures int      `json:"failures"`
 
-	Step *Step `json:"step"`
-
 	ID     string `json:"id"`
 	Resend bool   `json:"resend"`
 	Request

@@ -94,7 +94,6 @@ func Judge(h *history.History, options Options) Report {
 	j.gather()
 	j.gatherFeed()
 	j.checkKeys()
-	j.checkKeptVersions()
 	j.checkAvailability()
 	j.checkReadBacks()
 

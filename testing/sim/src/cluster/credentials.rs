@@ -56,7 +56,11 @@ impl Credentials {
     }
 
     pub(super) fn token(&self, tenant: &str) -> String {
-        let claims = Claims::unrestricted(tenant, "sim", TOKEN_LIFETIME);
+        self.token_of(tenant, "sim")
+    }
+
+    pub(super) fn token_of(&self, tenant: &str, subject: &str) -> String {
+        let claims = Claims::unrestricted(tenant, subject, TOKEN_LIFETIME);
         self.signer.borrow().sign(&claims).expect("a token")
     }
 

@@ -11,7 +11,7 @@ use keelhaul_node::{Role, Shutdown};
 use tokio::runtime::Builder;
 
 use super::disk::{Device, Disk};
-use super::load::Application;
+use super::load::{Application, Helper};
 use super::network::network;
 use super::servers::Server;
 use super::verdict::{Check, require};
@@ -52,6 +52,7 @@ pub(super) struct Machine {
 pub(super) enum Program {
     Server(Box<Server>),
     Client(Box<Application>),
+    Helper(Box<Helper>),
 }
 
 impl Machine {
@@ -121,6 +122,7 @@ impl Machine {
         let disk = self.disk.borrow().clone();
         let result = match program {
             Program::Server(server) => runtime.block_on(server.run(disk, stop.clone())),
+            Program::Helper(helper) => runtime.block_on(helper.run(self.address(), stop.clone())),
             Program::Client(application) => {
                 runtime.block_on(application.run(self.address(), stop.clone()))
             }

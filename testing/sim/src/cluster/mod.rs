@@ -30,6 +30,8 @@ mod trace;
 mod verdict;
 mod world;
 
+use keelhaul_sim::model::Feature;
+
 use self::credentials::Credentials;
 use self::faults::Kind;
 use self::load::Neighbour;
@@ -49,16 +51,16 @@ pub(crate) struct Focus {
     /// Has only restarts of storage nodes, in turn and in haste, on wiped and old disks.
     #[arg(long)]
     only_restarts: bool,
-    /// Has buckets that keep versions, beside one ordinary client.
+    /// Mixes features on the same names, and holds every answer against the model of a bucket.
     #[arg(long)]
-    only_versions: bool,
+    pub(crate) only_model: bool,
 }
 
 impl Focus {
     pub(crate) fn flag(self) -> Option<&'static str> {
         let rollbacks = self.only_rollbacks.then_some("--only-rollbacks");
-        let versions = self.only_versions.then_some("--only-versions");
-        rollbacks.or(versions).or(self.only_restarts.then_some("--only-restarts"))
+        let model = self.only_model.then_some("--only-model");
+        rollbacks.or(model).or(self.only_restarts.then_some("--only-restarts"))
     }
 }
 
@@ -96,8 +98,9 @@ pub(crate) fn run(seed: u64, focus: Focus, trace: Option<tracing::Level>) -> ! {
 pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
     if focus.only_restarts {
         return restarts::EVENTS.map(String::from).into();
-    } else if focus.only_versions {
-        return load::versions::EVENTS.map(String::from).into();
+    } else if focus.only_model {
+        return [Feature::pairs(&Feature::ALL), load::MODEL_EVENTS.map(String::from).into()]
+            .concat();
     }
     let faults = Kind::PASSING.into_iter().chain(Kind::DESTRUCTIVE).map(Kind::counted_as);
     let events = faults

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use keelhaul_mux::tls::RecordLayer;
+use keelhaul_sim::model::{Feature, Features};
 use keelhaul_storage::Tuning;
 
 use super::Focus;
@@ -29,6 +30,8 @@ pub(super) struct Plan {
     pub(super) has_mixed_sizes: bool,
     /// Whether all storage nodes but the first three have spinning disks.
     pub(super) has_classes: bool,
+    /// Those that meet in a history of the model.
+    pub(super) features: Features,
     pub(super) focus: Focus,
 }
 
@@ -153,9 +156,11 @@ impl Plan {
             rollbacks: dice.pick(&[0, 1, 2, 3]),
             has_mixed_sizes: dice.0.bool(),
             has_classes: dice.0.f64() < 0.2,
+            features: Features::new(),
             focus: Focus::default(),
         };
         plan.settings.cache_mib = dice.pick(&[Some(0), Some(0), Some(1), None]);
+        plan.features = Feature::draw(&Feature::ALL, &mut dice.0);
         plan
     }
 
@@ -170,8 +175,12 @@ impl Plan {
             self.settings.max_chunk_age = Duration::from_millis(50);
             self.settings.abandon_after = Duration::from_secs(20);
         }
-        if focus.only_versions {
-            (self.faults.repeats_parts, self.rollbacks) = (false, self.rollbacks.min(1));
+        if focus.only_model {
+            self.settings.cache_mib = self.settings.cache_mib.filter(|mib| *mib > 0);
+            self.faults.repeats_parts = false;
+            self.rollbacks = self.features.contains(&Feature::Restores).into();
+        } else {
+            self.features.clear();
         }
         if focus.only_rollbacks { self.only_rollbacks() } else { self }
     }
@@ -184,6 +193,10 @@ impl Plan {
 }
 
 impl Settings {
+    pub(super) fn multipart_expiry(&self) -> Duration {
+        2 * self.abandon_after
+    }
+
     fn draw(dice: &mut Dice) -> Self {
         Self {
             threads: dice.pick(&[1, 1, 2]),

@@ -3,8 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join, join_all, join3};
+use futures::future::{join, join3};
 use keelhaul_node::Role;
+use keelhaul_sim::model::Feature;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -12,8 +13,8 @@ use super::absence;
 use super::ending::Ending;
 use super::faults::{self, Kind};
 use super::ledger;
-use super::load::{self, Application, Phase, versions};
-use super::machine::Machine;
+use super::load::{self, Application, Mixed, Phase};
+use super::machine::{Machine, Program};
 use super::network::{Link, network};
 use super::operator::{self, Change, Operator, PATIENCE};
 use super::verdict::{Check, count, require};
@@ -27,6 +28,8 @@ const RESTART_WITHIN: Duration = Duration::from_millis(200);
 const OUTAGE: Duration = Duration::from_secs(8);
 /// Clients get this long to notice that the cluster is healthy.
 const CLIENTS_RETURN: Duration = Duration::from_secs(2);
+/// On each name of the model.
+const CALM_CALLS: u32 = 16;
 
 pub(super) async fn play(world: &World) {
     let supervise = async {
@@ -39,9 +42,7 @@ pub(super) async fn play(world: &World) {
         let operator = Operator::new(world);
         match world.plan.focus.only_restarts {
             true => restarts::play(world, &operator).await,
-            false if world.plan.focus.only_versions => {
-                Scenario { world, operator }.play_versions().await
-            }
+            false if world.plan.focus.only_model => Scenario { world, operator }.play_model().await,
             false => Scenario { world, operator }.play().await,
         }
     };
@@ -65,7 +66,7 @@ impl Scenario<'_> {
         ledger::set_rules(&operator.client(), load::TENANT).await;
         for number in 0..world.plan.load.clients {
             let config = world.client_config(load::TENANT, format!("client-{number}"));
-            world.add_client(Application::new(number, config, &world.plan));
+            world.add_client(Program::Client(Application::new(number, config, &world.plan).into()));
         }
         let far_client = world.with_role(None)[0].ip;
         *network().link(far_client) = world.plan.bad_link.unwrap_or_default();
@@ -132,50 +133,50 @@ impl Scenario<'_> {
         }
     }
 
-    async fn play_versions(&self) {
+    async fn play_model(&self) {
         let Self { world, operator } = self;
         operator.await_healthy().await;
         load::make_buckets(&operator.client()).await;
-        versions::make_buckets(&operator.client()).await;
-        let config = world.client_config(load::TENANT, "client-0".into());
-        world.add_client(Application::new(0, config, &world.plan));
-        let writers = JoinSet::from_iter((0..6).map(|it| versions::write(operator.client(), it)));
-        let mut has_damage = false;
-        for round in 0..world.plan.faults.rounds {
-            tracing::info!("ROUND {round}");
-            if round == 1 {
-                operator.make(Change::AddShard).await;
+        let mixed = Mixed::begin(world, operator).await;
+        let rounds = async {
+            let mut has_damage = false;
+            for round in 0..world.plan.faults.rounds {
+                tracing::info!("ROUND {round}");
+                if mixed.has(Feature::Moves) && !operator.make(Change::AddShard).await {
+                    operator.make(Change::RemoveShard).await;
+                }
+                has_damage = self.round(has_damage).await;
             }
-            has_damage = self.round(has_damage).await;
-        }
-
-        tracing::info!("CALM");
-        operator.await_settled().await;
-        self.check_service().await;
-        for _ in 0..2 {
-            load::read_back(&operator.client()).await;
-        }
-        let names = Vec::from_iter(writers.join_all().await.into_iter().flatten());
-        let read_back = async || {
-            let client = operator.client();
-            join_all(names.iter().map(|name| name.read_back(&client))).await;
-            load::judge(&world.credentials.path("history.jsonl"));
-            ledger::recount(world).await;
+            tracing::info!("CALM");
+            operator.await_settled().await;
+            sleep(CLIENTS_RETURN).await;
+            load::enter(Phase::Calm);
+            has_damage
         };
-        read_back().await;
+        let (has_damage, ()) = join(rounds, mixed.work()).await;
+        mixed.work_for(CALM_CALLS).await;
+        mixed.come_to_rest().await;
+        mixed.read_back().await;
+        load::enter(Phase::Ending);
+        tracing::info!("BLACKOUT");
+        faults::black_out(world, Duration::ZERO).await;
+        operator.await_healthy().await;
+        mixed.read_back().await;
+        ledger::recount(world).await;
         if world.plan.rollbacks > 0 {
-            // A recovery that gives writes up could bring back a version that has just expired.
-            versions::await_expiry(&operator.client()).await;
             self.await_repair(has_damage).await;
             operator.await_settled().await;
             if !rollback::play(world, operator).await {
                 return;
             }
             operator.resume_collection().await;
-            read_back().await;
+            mixed.note_rollback();
+            mixed.read_back().await;
+            mixed.work_for(CALM_CALLS).await;
+            ledger::recount(world).await;
         }
-        versions::empty_buckets(&operator.client(), &names).await;
-        load::judge(&world.credentials.path("history.jsonl"));
+        mixed.empty().await;
+        self.check_clients_end().await;
         Ending { world, operator }.check_garbage_goes().await;
     }
 
@@ -290,6 +291,10 @@ impl Scenario<'_> {
         load::enter(Phase::Calm);
         sleep(self.world.plan.load.rest).await;
         load::enter(Phase::Ending);
+        self.check_clients_end().await;
+    }
+
+    async fn check_clients_end(&self) {
         let deadline = Instant::now() + PATIENCE;
         while let Some(call) = load::unfinished_call() {
             require!(Instant::now() < deadline, Check::Recovery, "this call does not end: {call}");

@@ -157,7 +157,7 @@ fn keeper(
         grace: Time(settings.grace),
         dead_after: Time(settings.dead_after),
         abandon_after: Time(settings.abandon_after),
-        multipart_expiry: Time(2 * settings.abandon_after),
+        multipart_expiry: Time(settings.multipart_expiry()),
         retry_window: Time(settings.retry_window),
         retention: Time(RETENTION),
         forget_keys_after: None,

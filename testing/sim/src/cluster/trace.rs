@@ -15,12 +15,14 @@ pub(super) const LOSS: &str = "no copy is left of part of an object";
 /// And of each pass over the catalog that an event has called for.
 pub(super) const URGENT_PASS: &str = "auditing the disks at once";
 
+pub(super) const MOVING: &str = "a key range is moving";
+
 /// Log messages that show a history to have reached something rare, and so are counted.
 pub(crate) const MILESTONES: [&str; 9] = [
     LOSS,
     URGENT_PASS,
     "a chunk is damaged",
-    "a key range is moving",
+    MOVING,
     "a storage node is down",
     "copied another member's store",
     "dropping a seal whose write was torn",

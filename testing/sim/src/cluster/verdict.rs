@@ -27,6 +27,8 @@ pub(super) static TEMPORARY_FOLDER: OnceLock<PathBuf> = OnceLock::new();
 pub(crate) enum Check {
     /// The checker finds no broken promise in what the clients saw.
     History,
+    /// Every answer in the bucket where the features meet fits the model.
+    Model,
     /// No read denies a confirmed write, whatever disks are put back, unless a recovery has given it up.
     Rollback,
     /// No report finds a lost chunk before a disaster, and at the end every object can be read.

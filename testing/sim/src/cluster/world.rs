@@ -1,6 +1,7 @@
 //! The cluster: its machines, and the roster that says which of them belong to it.
 
 use std::cell::{Cell, RefCell};
+use std::net::SocketAddr;
 use std::rc::Rc;
 
 use keelhaul_admin::recovery::Ledger;
@@ -11,7 +12,6 @@ use keelhaul_shard::MemberConfig;
 
 use super::credentials::Credentials;
 use super::disk::{CatalogDisk, Device, Disk, StorageDisk};
-use super::load::Application;
 use super::machine::{Machine, Program};
 use super::plan::Plan;
 use super::servers::Server;
@@ -130,8 +130,11 @@ impl World {
         self.shards_removed.update(|count| count + 1);
     }
 
-    pub(super) fn add_client(&self, application: Application) {
-        self.new_machine(None).program.replace(Some(Program::Client(application.into())));
+    /// Gives its machine's address.
+    pub(super) fn add_client(&self, program: Program) -> SocketAddr {
+        let machine = self.new_machine(None);
+        machine.program.replace(Some(program));
+        machine.address()
     }
 
     /// Switches a machine off for good.

@@ -7,6 +7,8 @@ use std::process::{Command, Stdio};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
+use keelhaul_sim::model::Feature;
+
 use super::{Failures, Seeds};
 use crate::cluster::{self, Check, FAULT, Report};
 
@@ -25,6 +27,7 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(Arguments { seeds, level, fail_fast, focus }: &Arguments) -> bool {
+    let has_pairs = focus.only_model;
     let program = std::env::current_exe().expect("its own path");
     let (expected, focus) = (cluster::expected_counts(*focus).into_iter(), focus.flag());
     let trace = (seeds.seeds == 1).then_some(*level);
@@ -47,7 +50,11 @@ pub(crate) fn run(Arguments { seeds, level, fail_fast, focus }: &Arguments) -> b
     let run = |seed| (!is_over.load(Relaxed)).then(|| run_history(&program, seed, focus, trace));
     seeds.for_each(|seed| run(seed).unwrap_or_default(), collect);
 
-    counts.iter().for_each(|(what, count)| println!("{count:12}  {what}"));
+    let events = counts.iter().filter(|(what, _)| !what.starts_with("pair: "));
+    events.for_each(|(what, count)| println!("{count:12}  {what}"));
+    if has_pairs {
+        println!("{}", Feature::table(&Feature::ALL, |pair| counts.get(pair).map_or(0, |it| *it)));
+    }
     let faults: u64 =
         counts.iter().filter(|(what, _)| what.starts_with(FAULT)).map(|it| it.1).sum();
     println!("{faults} faults, in {:.1} simulated hours", simulated_ms as f64 / 3.6e6);

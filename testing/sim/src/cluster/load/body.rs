@@ -1,31 +1,18 @@
 //! The bytes of each write, and a source that gives them at its own pace.
 
 use std::io;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use keelhaul_client::{BLOCK_SIZE, Pages, Source};
 use keelhaul_model::limits::SMALL_BYTES;
+use keelhaul_sim::model::MOST_BYTES;
+pub(super) use keelhaul_sim::model::content;
 use tokio::time::{Instant, sleep_until};
 
 use crate::kernel;
 
-const MOST_BYTES: usize = 3_200_000;
-/// A prime, so that so many writes in a row all begin at different places in the pad.
-const PLACES: u64 = 65_521;
 /// Those of a block, of a small object, and of a stripe of each scheme.
 const BOUNDARIES: [usize; 4] = [BLOCK_SIZE, SMALL_BYTES as usize, 1 << 20, 3 << 19];
-
-static PAD: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    let mut pad = vec![0; MOST_BYTES + PLACES as usize];
-    fastrand::Rng::with_seed(0).fill(&mut pad);
-    pad
-});
-
-/// The first `size` bytes of the write with this number.
-pub(super) fn content(write: u64, size: usize) -> &'static [u8] {
-    &PAD[(write * 7919 % PLACES) as usize..][..size.min(MOST_BYTES)]
-}
 
 pub(super) fn draw_size(large_share: f64) -> usize {
     let below = |most: usize| (kernel::fraction() * most as f64) as usize;

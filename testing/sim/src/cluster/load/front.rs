@@ -1,20 +1,14 @@
 //! An S3 front on the client's own machine, and scripts that use it beside the native client.
 
-use std::io;
 use std::net::SocketAddr;
 
-use aws_lc_rs::{digest, hmac};
-use hex_simd::AsciiCase;
 use keelhaul_client::{Client, CompleteOptions, Config, DeleteOptions, Tag};
-use keelhaul_env::net::TcpStream;
 use keelhaul_node::Shutdown;
-use keelhaul_s3::{AccessKey, Server};
 use quick_xml::events::Event;
-use time::OffsetDateTime;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::sleep;
 
 use super::history::next_number;
+use super::http::{Request, bind_front};
 use super::scripts::{BUCKET, expect, put};
 use super::{Phase, is_in};
 use crate::cluster::plan::Load;
@@ -28,13 +22,7 @@ type Result<T> = std::result::Result<T, Box<dyn std::error::Error + Send + Sync>
 
 /// Serves at `address`, and runs one script after another while there are faults.
 pub(super) async fn run(client: Client, config: Config, address: SocketAddr, load: Load) {
-    // The usual key is derived from the token, which differs from run to run, and it shows in traces.
-    let key =
-        AccessKey { access_key: "simulated".into(), secret_key: "secret".into(), token: None };
-    let config = keelhaul_s3::Config::new(address.to_string(), config);
-    let (config, front) =
-        (keelhaul_s3::Config { keys: vec![key.clone()], ..config }, Front { address, key });
-    let server = Server::bind(config).await.expect("the address is free");
+    let (server, front) = (bind_front(address, config).await, Front { address });
     let scripts = async {
         while is_in(Phase::Faults) || is_in(Phase::Lull) {
             let name = &format!("s3-{}", next_number());
@@ -58,7 +46,6 @@ pub(super) async fn run(client: Client, config: Config, address: SocketAddr, loa
 
 struct Front {
     address: SocketAddr,
-    key: AccessKey,
 }
 
 impl Front {
@@ -68,7 +55,9 @@ impl Front {
         let with_plus = put(client, BUCKET, &format!("{name}+film")).await?;
         let (written, bytes) = kernel::pick(&[("+", spaced), ("%20", spaced), ("%2B", with_plus)]);
         let source = format!("{BUCKET}/{name}{written}film");
-        let answer = self.send("PUT", &format!("/{name}"), "", Some(&source)).await?;
+        let (path, headers) = (format!("/{BUCKET}/{name}"), [("x-amz-copy-source", source)].into());
+        let answer =
+            self.send(Request { method: "PUT", path, headers, ..Request::default() }).await?;
         if !answer.contains("<CopyObjectResult") {
             return Err(answer.into());
         }
@@ -80,61 +69,19 @@ impl Front {
         let tag = Some(Tag { etag: kernel::pick(&ODD_ETAGS).into(), ..Default::default() });
         let upload = client.create_multipart(BUCKET, name, Default::default()).await?;
         upload.complete(&[], CompleteOptions { tag, ..Default::default() }).await?;
-        let listing = self.send("GET", "", &format!("list-type=2&prefix={name}"), None).await?;
+        let (path, query) =
+            (format!("/{BUCKET}"), [("list-type", "2".into()), ("prefix", name.into())].into());
+        let listing =
+            self.send(Request { method: "GET", path, query, ..Request::default() }).await?;
         let is_right = is_well_formed(&listing) && listing.contains(&format!("<Key>{name}</Key>"));
         require!(is_right, Check::Script, "S3 lists {name} as {listing}");
         Ok(client.delete(BUCKET, name, DeleteOptions::default()).await.map(drop)?)
     }
 
-    /// Sends a signed request with no body to the scripts' bucket, and gives the body of a 200.
-    async fn send(
-        &self,
-        method: &str,
-        path: &str,
-        query: &str,
-        source: Option<&str>,
-    ) -> io::Result<String> {
-        let now = OffsetDateTime::now_utc();
-        let day = format!("{:04}{:02}{:02}", now.year(), u8::from(now.month()), now.day());
-        let time = format!("{day}T{:02}{:02}{:02}Z", now.hour(), now.minute(), now.second());
-        let host = self.address.to_string();
-        let headers = [
-            Some(("host", &*host)),
-            Some(("x-amz-content-sha256", "UNSIGNED-PAYLOAD")),
-            source.map(|source| ("x-amz-copy-source", source)),
-            Some(("x-amz-date", &time)),
-        ];
-        let names = Vec::from_iter(headers.iter().flatten().map(|(name, _)| *name)).join(";");
-        let lines = String::from_iter(headers.iter().flatten().map(|(n, v)| format!("{n}:{v}\n")));
-        let signed =
-            format!("{method}\n/{BUCKET}{path}\n{query}\n{lines}\n{names}\nUNSIGNED-PAYLOAD");
-        let scope = format!("{day}/us-east-1/s3/aws4_request");
-        let (signer, signature) = (&self.key.access_key, self.signature(&time, &scope, &signed));
-
-        // The answer to HTTP/1.0 is not chunked, and ends with the connection.
-        let request = format!(
-            "{method} /{BUCKET}{path}?{query} HTTP/1.0\n{lines}content-length:0\n\
-             authorization:AWS4-HMAC-SHA256 Credential={signer}/{scope}, SignedHeaders={names}, \
-             Signature={signature}\n\n"
-        );
-        let (mut socket, mut answer) = (TcpStream::connect(&host).await?, String::new());
-        socket.write_all(request.replace('\n', "\r\n").as_bytes()).await?;
-        socket.read_to_string(&mut answer).await?;
-        match answer.split_once("\r\n\r\n") {
-            Some((head, body)) if head.starts_with("HTTP/1.0 200") => Ok(body.to_owned()),
-            _ => Err(io::Error::other(answer)),
-        }
-    }
-
-    fn signature(&self, time: &str, scope: &str, request: &str) -> String {
-        let hex = |bytes: &[u8]| hex_simd::encode_to_string(bytes, AsciiCase::Lower);
-        let hash = hex(digest::digest(&digest::SHA256, request.as_bytes()).as_ref());
-        let statement = format!("AWS4-HMAC-SHA256\n{time}\n{scope}\n{hash}");
-        let sign = |key: Vec<u8>, text: &str| {
-            hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &key), text.as_bytes()).as_ref().to_vec()
-        };
-        let secret = format!("AWS4{}", self.key.secret_key).into_bytes();
-        hex(&scope.split('/').chain([&*statement]).fold(secret, sign))
+    /// Gives the body of a 200.
+    async fn send(&self, request: Request) -> Result<String> {
+        let response = request.send(self.address).await?;
+        if response.status == 200 { Ok(response.text()) } else { Err(response.text().into()) }
     }
 }
 

@@ -147,12 +147,6 @@ impl History {
     }
 }
 
-/// Adds a line that is no attempt.
-pub(super) fn add_line(line: &Value) {
-    tracing::debug!("LINE {line}");
-    history().lines.extend(format!("{line}\n").bytes());
-}
-
 /// Ends the calls of a process that has died.
 pub(crate) fn end_calls_of(process: Pid) {
     let mut history = history();

@@ -5,10 +5,10 @@
 //! - `crowd` reads one object many times at once.
 //! - `feeds` follows the changes to its own names, and waits for them.
 //! - `follows` has rivals for one live upload, and followers of it.
-//! - `front` has scripts that go through an S3 front.
+//! - `front` has scripts that go through an S3 front, by `http`.
 //! - `facts` takes the place of all these while shards go back in time.
 //! - `at_risk` does so in a history of restarts.
-//! - `versions` writes, undoes and removes the versions that buckets keep.
+//! - `mixed` does so in a history of the model.
 //! - `neighbours` are rude on purpose.
 //! - `body` makes and checks the bytes.
 
@@ -21,9 +21,10 @@ mod feeds;
 mod follows;
 mod front;
 mod history;
+mod http;
+mod mixed;
 mod neighbours;
 mod scripts;
-pub(super) mod versions;
 
 use std::collections::BTreeSet;
 use std::error::Error;
@@ -46,6 +47,7 @@ use self::body::{Body, content};
 use self::calls::Worker;
 pub(super) use self::facts::{Excuse, Facts, client_at};
 pub(super) use self::history::{end_calls_of, judge, unfinished_call};
+pub(super) use self::mixed::{EVENTS as MODEL_EVENTS, Helper, Mixed};
 pub(super) use self::neighbours::Neighbour;
 pub(super) use self::scripts::try_everything;
 use super::ledger;
