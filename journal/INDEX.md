@@ -271,7 +271,7 @@
 - [A completion kept the memory for its parts through its commit](bugs/completion-keeps-memory-through-its-commit.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
 - [An S3 copy onto itself erased tags, or cut a newer put short](bugs/copy-onto-itself-undoes-a-write.md).
-- [The retry of a saved copy by AWS's CRT client got `NoSuchKey` (open for a want of rights)](bugs/crt-retry-of-a-saved-copy-gets-404.md).
+- [The retry of a saved copy by AWS's CRT client got `NoSuchKey`](bugs/crt-retry-of-a-saved-copy-gets-404.md).
 - [AWS's CRT client could not upload in parts with a condition or a checksum](bugs/crt-upload-in-parts-is-refused.md).
 - [A gateway that was cut off took a revoked token for ever](bugs/cut-off-gateway-took-a-revoked-token.md).
 - [A live upload that died with its gateway hid the name's object](bugs/dead-gateways-live-upload-hides-the-object.md).
@@ -280,6 +280,7 @@
 - [A long copy failed when two gateways restarted in turn](bugs/drain-fails-a-repeated-copy.md).
 - [Requests that a draining gateway refused were not in the access log](bugs/draining-gateway-hides-its-refusals.md).
 - [The early 200 of a long copy hid its failure, and its version id](bugs/early-answer-to-a-copy-misleads.md).
+- [Encoders got short or mixed films, and other wrong answers of the front](bugs/encoders-get-short-or-mixed-films.md).
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
 - [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
 - [Behind HAProxy, ffmpeg lost its last puts](bugs/ffmpeg-behind-haproxy-loses-its-last-puts.md).

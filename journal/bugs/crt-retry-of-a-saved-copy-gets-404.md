@@ -1,4 +1,4 @@
-# The retry of a saved copy by AWS's CRT client got `NoSuchKey` (open for a want of rights)
+# The retry of a saved copy by AWS's CRT client got `NoSuchKey`
 
 **Who found it, and how it showed.** An independent test of the front, with Java's `S3AsyncClient.crtBuilder()`. The answer to a copy was lost, and its source was deleted.
 
@@ -8,10 +8,10 @@
 
 **Cost.** One more request for each refused copy.
 
-**What is left.** If the write is saved and its token is then revoked, the retry gets a certain 403. It has the bytes of a first attempt, and a token with no rights can read no receipt, so no front can tell the two apart.
-The one true answer to both is 500, which would take `AccessDenied` from every such client that has the wrong key. We chose not to, and built nothing.
+**Mended later.** If the write was saved and its key then lost its right, the retry got a certain 403. We had argued that a token with no rights can read no receipt, but that was our own rule.
+Any token may now ask for the results of its identity's keys (O-109), and the front asks before it gives that client a 403. If the token has ended it cannot ask, and the answer is 500, with the cause.
+A multi-delete and a change of a bucket are not asked about, since that client's own requests are for single objects.
 
-**Tests.** `test_p3_a_the_crt_clients_retry_of_a_saved_copy_outlives_its_source` in `testing/interop/test_sdk_retries.py`, and
-`testing/known-bugs/s3/crt-retry-with-no-rights-gets-403.py`, which is expected to fail.
+**Tests.** The two for the CRT client in `testing/interop/test_sdk_retries.py`.
 
 **Topic:** In gateways and the S3 front.

@@ -14,8 +14,7 @@ confirmed by the node beside it. A gateway now waits 200 ms for the other answer
 
 **Cost.** If half of the domains are ahead, tokens expire early. While they are behind, old revocations are kept for longer.
 
-**What is left.** A front judges a URL's expiry by its own clock, as [a script](../../testing/known-bugs/guarantees/slow-front-takes-an-expired-url.py) shows.
-It is only a client, and could use the date in its gateway's welcome. That has not been tried.
+**Mended later.** A front judged a URL's expiry by its own clock. It now goes by the later of that and the date in its gateway's welcome, less what the cluster skips.
 
 **Tests.** `s_6_a_gateway_whose_clock_is_days_ahead_forgets_no_revocation`, `the_clock_of_one_domain_decides_no_date` and `s_6_a_gateway_whose_clock_is_behind_takes_no_expired_token`.
 

@@ -4,6 +4,7 @@ import socket
 import threading
 import time
 import urllib.parse
+from concurrent.futures import ThreadPoolExecutor
 
 from .harness import TIMEOUT_S, Front, fetch
 from .relay import Relay
@@ -107,6 +108,23 @@ class Connections(PrefixCase):
                 while not seen.endswith(b"b\r\n"):
                     seen += viewer.recv(4096) or self.fail(seen)
                     self.assertNotIn(b"SlowDown", seen)
+
+    def test_p5_nor_are_viewers_that_come_at_once_thrown_out_for_them(self):
+        self.use_front("--max-clients=64")
+        writing = self.prefix_url("", "PUT", "--live")
+        url = self.prefix_url("", "GET", "--follow", "--wait=10m")
+        self.start(writing + "live", "PUT", "Transfer-Encoding: chunked\r\n").sendall(
+            b"2\r\nab\r\n"
+        )
+
+        def play(_):
+            with self.start(url + "live", "GET", "Range: bytes=1-1\r\n") as viewer:
+                seen = b""
+                while not seen.endswith(b"b\r\n") and b"SlowDown" not in seen:
+                    seen += viewer.recv(4096) or self.fail(seen)
+
+        with ThreadPoolExecutor(4) as threads:
+            list(threads.map(play, range(300)))
 
     def test_p5_viewers_that_have_left_give_up_their_places(self):
         self.use_front("--max-clients=4")

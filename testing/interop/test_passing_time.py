@@ -8,10 +8,12 @@ import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from unittest import mock
 
 from botocore.exceptions import ClientError
 
-from .harness import Front, RawCase, cluster, run
+from .harness import ROOT, Front, RawCase, cluster, fetch, run
+from .test_service import eventually
 
 
 @contextmanager
@@ -78,6 +80,28 @@ class PassingTime(RawCase):
         self.assertEqual([given], [it["VersionId"] for it in versions])
         # Some clients take any 200 for the success of a change of tags.
         self.assert_error(missing.result(), 404, "NoSuchKey")
+
+    def test_s_6_a_front_whose_clock_is_slow_takes_nothing_that_has_expired(self):
+        shim = self.folder / "shim.so"
+        run("cc", "-shared", "-fPIC", "-o", shim, ROOT / "testing/audit/promise-check/shim.c")
+        with mock.patch.dict(os.environ, {"LD_PRELOAD": str(shim), "WALL_SHIFT_S": "-600"}):
+            slow = Front()
+        self.addCleanup(slow.stop)
+        self.put("a")
+        s3, old = slow.client(), slow.client(signature_version="s3")
+
+        def asks(seconds):
+            options = ["--prefix", f"--expires={seconds}s", "--endpoint", slow.endpoint]
+            urls = [
+                it.generate_presigned_url("get_object", self.at("a"), seconds) for it in (s3, old)
+            ]
+            urls.append(run("keelhaul", "presign", f"kh://{self.bucket}", *options).strip() + "a")
+            form = s3.generate_presigned_post(self.bucket, "a", ExpiresIn=seconds)
+            return lambda: [*(fetch("GET", it)[0] for it in urls), self.post(form, b"")[0]]
+
+        self.assertEqual(asks(3600)(), [200, 200, 200, 204])
+        brief = asks(1)
+        eventually(lambda: brief() == [403] * 4, "all have expired")
 
     def test_a_renewed_certificate_is_taken_up_once_its_key_is_there(self):
         def install(node: str, name: str) -> str:

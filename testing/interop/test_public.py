@@ -114,6 +114,18 @@ class Public(PublicCase):
             with self.refused(501, "NotImplemented"):
                 self.s3.put_object_acl(**self.at("secret"), AccessControlPolicy=policy)
 
+    def test_a_key_may_do_what_a_stranger_may_and_no_more(self):
+        lists = {"Condition": {"StringLike": {"s3:prefix": ["hls/*"]}}}
+        self.publish(self.statement(), self.statement("s3:ListBucket", "", **lists))
+        self.front = self.front_with_grants("read:other")
+        self.assertEqual(self.signed("GET", "/hls/a.ts"), (200, b"hls/a.ts"))
+        for method, target in ("HEAD", "/hls/a.ts"), ("HEAD", ""), ("GET", "?prefix=hls%2F"):
+            self.assertEqual(self.signed(method, target)[0], 200, target)
+        closed = ["/secret", "", "?prefix=s", "?versions&prefix=hls%2F", "/hls/a.ts?tagging"]
+        for target in [*closed, "/hls/a.ts?versionId=1"]:
+            self.assert_error(self.signed("GET", target), 403, "AccessDenied")
+        self.assert_error(self.signed("DELETE", "/hls/a.ts"), 403, "AccessDenied")
+
     def test_a_policy_can_open_the_lists_of_a_prefix(self):
         condition = {"StringLike": {"s3:prefix": ["hls/*"]}}
         self.publish(self.statement("s3:ListBucket", "", Condition=condition))

@@ -89,6 +89,29 @@ class SdkRetries(RawCase):
         self.assertEqual(self.signed("PUT", "/b", b"", copy | attempt(1, "call")), first)
         self.assert_error(self.signed("PUT", "/b", b"", copy | attempt(1, "new")), 404, "NoSuchKey")
 
+    def test_p2_e_the_crt_clients_retry_of_a_saved_write_is_not_refused_for_want_of_rights(self):
+        upload = self.s3.create_multipart_upload(**self.at("b"))["UploadId"]
+        etag = self.s3.upload_part(**self.at("b"), UploadId=upload, PartNumber=1, Body=b"x")["ETag"]
+        part = f"<Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part>"
+        parts = f"<CompleteMultipartUpload>{part}</CompleteMultipartUpload>".encode()
+        writes = [
+            ("PUT", "/a", b"x"),
+            ("DELETE", "/a", b""),
+            ("POST", f"/b?uploadId={upload}", parts),
+        ]
+
+        def statuses(call):
+            marks = attempt(1, call) | {"User-Agent": "CRTS3NativeClient/0.1.x"}
+            return [self.signed(*it, marks)[0] for it in writes]
+
+        self.front = self.front_with_grants("all:*")
+        self.assertEqual(statuses("call"), [200, 204, 200])
+        self.front = self.front_with_grants("read:other")
+        self.assertEqual(statuses("call"), [500, 500, 500])
+        self.assertEqual(statuses("new")[:2], [403, 403])
+        self.bucket += "-missing"
+        self.assertEqual(statuses("call"), [403, 403, 403])
+
     def test_p3_a_a_retried_delete_of_null_removes_one_version(self):
         for body, status in (b"original", "Enabled"), (b"edit", "Suspended"), (b"draft", "Enabled"):
             self.put("a", body)

@@ -252,6 +252,13 @@ impl Client {
         Ok(link.make_key(rand::random(), Instant::now()))
     }
 
+    /// The true Unix time, by a gateway's clock or the storage nodes', whichever is later. It takes no request.
+    pub async fn wall_ms(&self) -> Result<u64> {
+        let link = self.pool().connected(1, Retry::new(self.limits).limit()).await?;
+        let date_ms = link.make_key([0; 16], Instant::now()).to_wire().issued_ms;
+        Ok(date_ms.saturating_sub(link.skipped_ms))
+    }
+
     /// A view for streams that are no attempts at the application's operations.
     pub(crate) fn unobserved(&self) -> Self {
         Self { observer: None, ..self.clone() }

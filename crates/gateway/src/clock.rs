@@ -22,7 +22,11 @@ const TOLERANCE_MS: u64 = 1000;
 
 /// The date for a key or an upload that is made now.
 pub(crate) fn date_ms(gateway: &Gateway) -> u64 {
-    gateway.maps.borrow().date_ms(now_ms().max(least_ms(gateway)))
+    gateway.maps.borrow().date_ms(wall_ms(gateway))
+}
+
+fn wall_ms(gateway: &Gateway) -> u64 {
+    now_ms().max(least_ms(gateway))
 }
 
 /// A date in Unix seconds, such that what had expired by then may be forgotten. It is a day behind both this
@@ -40,6 +44,8 @@ fn least_ms(gateway: &Gateway) -> u64 {
 #[derive(Clone, Copy)]
 pub(crate) struct Reading {
     pub(crate) date_ms: u64,
+    /// How far the skipped dates have put that ahead.
+    pub(crate) skipped_ms: u64,
     /// The cluster map's.
     pub(crate) origin: u64,
     at: Instant,
@@ -47,8 +53,9 @@ pub(crate) struct Reading {
 
 impl Reading {
     pub(crate) fn now(gateway: &Gateway) -> Self {
-        let origin = gateway.maps.borrow().origin;
-        Self { date_ms: date_ms(gateway), origin, at: Instant::now() }
+        let (wall_ms, map) = (wall_ms(gateway), gateway.maps.borrow());
+        let (date_ms, origin) = (map.date_ms(wall_ms), map.origin);
+        Self { date_ms, skipped_ms: date_ms.saturating_sub(wall_ms), origin, at: Instant::now() }
     }
 
     /// Whether someone who has counted on from this reading makes keys as by a `later` one.

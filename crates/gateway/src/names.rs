@@ -1,12 +1,12 @@
 //! The operations that need only the catalog.
 
 use bytes::Bytes;
-use keelhaul_catalog::WriteRequest;
+use keelhaul_catalog::{BucketName, WriteRequest};
 use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
 use keelhaul_model::limits::{NO_VERSION, SETTINGS_NAME};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{
-    CreateBucket, Delete, DeleteBucket, Head, List, ListBuckets, Probe, Probed,
+    CreateBucket, Delete, DeleteBucket, Head, IdempotencyKey, List, ListBuckets, Probe, Probed,
 };
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
@@ -41,11 +41,17 @@ pub(crate) async fn probe(call: Call<'_>, probe: Probe) -> Answer {
 
 /// What a write with the probe's key has saved (O-109).
 async fn recall(call: Call<'_>, probe: Probe) -> Answer {
-    let bucket = |verb| call.session.object(verb, &probe.bucket, &probe.name);
+    validate::bucket_name(&probe.bucket)?;
+    validate::object_name(&probe.name)?;
+    let allows = |verb| call.session.bucket(verb, &probe.bucket, &probe.name).is_ok();
+    let may_write = allows(Verb::Write) || allows(Verb::Delete);
+    // The refusal of a bound key would be recorded, and would show that the bucket is missing.
+    let unbound = |key| IdempotencyKey { generation: None, keeps_refusal: false, ..key };
+    let key = probe.key.map(|key| if may_write { key } else { unbound(key) });
     let request = WriteRequest {
-        bucket: bucket(Verb::Delete).or_else(|_| bucket(Verb::Write))?,
+        bucket: BucketName { tenant: &call.session.pass.claims.tenant, name: &probe.bucket },
         name: &probe.name,
-        key: call.key(probe.key.as_ref())?,
+        key: call.key(key.as_ref())?,
         condition: None,
         metadata: None,
         source: None,
@@ -53,7 +59,11 @@ async fn recall(call: Call<'_>, probe: Probe) -> Answer {
         retention: None,
         upload: call.new_upload_id(),
     };
-    let saved = call.catalog().objects().begin(request).await?.recall().await?;
+    let recalled = async { call.catalog().objects().begin(request).await?.recall().await };
+    let saved = match recalled.await {
+        Err(keelhaul_catalog::Error::BucketNotFound) if !may_write => None,
+        saved => saved?,
+    };
     Ok(encode(&Probed { saved, ..Probed::default() }))
 }
 

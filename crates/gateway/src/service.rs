@@ -202,6 +202,7 @@ impl Gateway {
         encode(&Welcome {
             gateway,
             time_ms: session.began.date_ms,
+            skipped_ms: session.began.skipped_ms,
             gateways,
             stripe_bytes,
             cut_off,

@@ -32,7 +32,7 @@ use crate::lull::Activity;
 use crate::overwrites::{Overwrite, Overwrites};
 use crate::prefix_url::{PrefixUrl, has_dot_segment};
 use crate::query::{pairs, parameters};
-use crate::retries::Attempt;
+use crate::retries::{Attempt, HiddenRetry};
 use crate::{body, signed, unsupported, xml_body};
 
 /// All that a URL for a prefix can do. Its methods narrow that.
@@ -43,6 +43,10 @@ const RECHECK_PERIOD: Duration = Duration::from_secs(1);
 
 /// How long such a transfer moves on while its URL cannot be checked. It covers an election.
 const UNCHECKED_TIME: Duration = Duration::from_secs(4);
+
+/// How long the download of a saved version may outlast its URL. A revocation is kept for no longer. A live
+/// transfer has none, since it could go on for ever.
+pub(crate) const DOWNLOAD_OVERTIME: Duration = Duration::from_hours(23);
 
 /// Marks a request whose URL for a prefix has been verified.
 #[derive(Clone)]
@@ -61,7 +65,11 @@ impl ByPrefixUrl {
 
     /// Fails if the URL has expired or been revoked, or its key removed.
     pub(crate) async fn check_in_force(&self) -> S3Result<()> {
-        self.url.check_unexpired()?;
+        self.check_until(self.url.expires()).await
+    }
+
+    async fn check_until(&self, end: u64) -> S3Result<()> {
+        self.account.check_unexpired(end).await?;
         let account = self.accounts.get(self.url.access_key())?;
         if !self.url.is_for(account.tenant) {
             return Err(s3_error!(
@@ -77,15 +85,17 @@ impl ByPrefixUrl {
         Ok(())
     }
 
-    /// Makes a body fail once the URL has expired or is revoked. It could otherwise go on for ever.
+    /// Makes a body fail once the URL is revoked, or `overtime` after it has expired.
     pub(crate) fn until_revoked<E: Send + 'static>(
         &self,
         pieces: BoxStream<'static, Result<Bytes, E>>,
+        overtime: Duration,
         convert: fn(S3Error) -> E,
     ) -> BoxStream<'static, Result<Bytes, E>> {
         // In a task, or a body that stalled could leave others waiting for its read of the settings.
         let (check, checked) = watch::channel(Instant::now());
-        let revocation = AbortOnDropHandle::new(tokio::spawn(self.clone().revocation(check)));
+        let end = self.url.expires().saturating_add(overtime.as_secs());
+        let revocation = AbortOnDropHandle::new(tokio::spawn(self.clone().revocation(end, check)));
         let pieces = stream::unfold((pieces, checked), |(mut pieces, mut checked)| async move {
             let piece = pieces.next().await?;
             if checked.wait_for(|it| it.elapsed() < UNCHECKED_TIME).await.is_err() {
@@ -104,12 +114,12 @@ impl ByPrefixUrl {
     }
 
     /// Notes when each `check` that has passed began. Settings that cannot be read only hold a body back.
-    async fn revocation(self, check: watch::Sender<Instant>) -> S3Error {
+    async fn revocation(self, end: u64, check: watch::Sender<Instant>) -> S3Error {
         loop {
             let next = *check.borrow() + RECHECK_PERIOD;
             sleep_until(next).await;
             let began = Instant::now();
-            match Box::pin(self.check_in_force()).await {
+            match Box::pin(self.check_until(end)).await {
                 Err(error) if error.status_code() == Some(StatusCode::FORBIDDEN) => return error,
                 Err(error) if is_unknown(&error) => sleep(RECHECK_PERIOD).await,
                 _ => _ = check.send_replace(began),
@@ -188,11 +198,16 @@ impl Access {
         let operation = request.s3_op().name().to_owned();
         let account = if let Some(access_key) = &head.signer {
             signed::check(&head.headers, &head.uri, operation == "PostObject")?;
-            self.accounts.get(access_key)?
+            let account = self.accounts.get(access_key)?;
+            let intake = Intake::of(request.extensions_mut())?;
+            if let Some(end) = signed::expiry(&head.uri, intake.fields()) {
+                account.check_unexpired(end).await?;
+            }
+            account
         } else if parameters(&head.uri).any(|(name, _)| name.starts_with("response-")) {
             // They would let a link have any object shown as a page of this site.
             return Err(s3_error!(InvalidRequest, "The response- parameters must be signed."));
-        } else if parameters(&head.uri).any(|(name, id)| name == "versionid" && !id.is_empty()) {
+        } else if names_version(&head.uri) {
             // What has been deleted is no longer public, and a URL for a prefix removes nothing for good.
             return Err(s3_error!(AccessDenied, "A request for a version must be signed."));
         } else if let Some(url) = request.extensions_mut().get::<ByPrefixUrl>() {
@@ -205,8 +220,17 @@ impl Access {
             .find(|(name, _)| ["signature", "x-amz-signature"].contains(&&**name));
         let url = request.extensions_mut().get::<ByPrefixUrl>().map(|it| it.url.id());
         let url = url.or(signature.map(|(_, value)| etag_digest(&value)));
-        Intake::of(request.extensions_mut())?.keep_place_for(&account, url).await?;
-        Ok(account)
+        Intake::of(request.extensions_mut())?.keep_place_for(&account, url)?;
+        let anonymous = self.accounts.anonymous();
+        let is_only_public = head.signer.is_some()
+            && account.tenant == anonymous.tenant
+            && lacks_right_to_read(&account, request, &head.uri)
+            && !names_version(&head.uri);
+        // What a policy gives to anyone, it gives to those who sign too.
+        match is_only_public && Box::pin(self.check_public(request)).await.is_ok() {
+            true => Ok(anonymous),
+            false => Ok(account),
+        }
     }
 
     async fn check_public(&self, request: &S3AccessContext<'_>) -> S3Result<()> {
@@ -233,7 +257,7 @@ impl Access {
         bucket: &str,
         prefix: Option<&str>,
     ) -> S3Result<()> {
-        if extensions.get::<Head>().is_some_and(|head| head.signer.is_some()) {
+        if extensions.get::<Arc<Account>>().is_some_and(|it| !it.is_anonymous()) {
             return Ok(());
         }
         let settings =
@@ -259,6 +283,12 @@ impl S3Access for Access {
         let attempt: Attempt =
             request.extensions_mut().get().cloned().ok_or_else(|| s3_error!(InternalError))?;
         unsupported::check(request.s3_op().name(), request.method(), &head.headers, &head.uri)?;
+        if let S3Path::Object { bucket, key } = request.s3_path()
+            && attempt.may_hide_retry
+        {
+            let target = HiddenRetry(bucket.clone(), key.clone());
+            request.extensions_mut().insert(target);
+        }
         let (bucket, name) =
             (request.s3_path().get_bucket_name(), request.s3_path().get_object_key());
         let at = (bucket.unwrap_or_default(), name.unwrap_or_default());
@@ -314,6 +344,23 @@ impl S3Access for Access {
     async fn list_objects_v2(&self, request: &mut S3Request<ListObjectsV2Input>) -> S3Result<()> {
         let ListObjectsV2Input { bucket, prefix, .. } = &request.input;
         self.check_list(&request.extensions, bucket, prefix.as_deref()).await
+    }
+}
+
+fn names_version(uri: &Uri) -> bool {
+    parameters(uri).any(|(name, id)| name == "versionid" && !id.is_empty())
+}
+
+/// Whether `request` is a read that the token of `account` does not allow.
+fn lacks_right_to_read(account: &Account, request: &S3AccessContext<'_>, uri: &Uri) -> bool {
+    match request.s3_path() {
+        _ if !request.method().is_safe() => false,
+        S3Path::Object { bucket, key } => account.lacks(Verb::Read, bucket, key),
+        S3Path::Bucket { bucket } => {
+            let prefix = pairs(uri.query().unwrap_or_default()).find(|it| it.0 == "prefix");
+            account.lacks(Verb::List, bucket, &prefix.unwrap_or_default().1)
+        }
+        S3Path::Root => false,
     }
 }
 

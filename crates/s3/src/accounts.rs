@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use keelhaul_client::{Budget, Client, ErrorKind, Proxied};
 use keelhaul_model::limits::is_bucket_name;
+use keelhaul_model::now_ms;
 use keelhaul_node::token::{Claims, Verb};
 use parking_lot::{Mutex, RwLock};
 use s3s::{S3Error, S3Result, s3_error};
@@ -49,6 +50,8 @@ pub(crate) struct Account {
     pub(crate) tenant: u64,
     /// All accounts have the same.
     pub(crate) hashers: Arc<Hashers>,
+    /// Those of the token that it began with, which cost no read of a file.
+    first_claims: Option<Claims>,
     clients: Clients,
     settings: SettingsCache,
     /// Of a derived pair: the same under the label of its own name, which its keys had up to `195dfb0a`.
@@ -173,6 +176,7 @@ impl Account {
             if key.access_key.is_empty() { allowance::of_strangers } else { allowance::of_a_key };
         let allowance = Arc::new(Semaphore::new(share(config.memory)));
         let tenant = prefix_url::tenant_of(&config.token);
+        let first_claims = Claims::unverified(&config.token);
         let clients = Clients::new(config, common.clone());
         Self {
             key,
@@ -180,6 +184,7 @@ impl Account {
             lists: Room::within(common.room_for_lists.clone()),
             tenant,
             hashers,
+            first_claims,
             clients,
             settings: SettingsCache::default(),
             by_name: None,
@@ -222,6 +227,21 @@ impl Account {
             Ok(client) => attempt.settle(Receipts { client: &client, at, verb }, error).await,
             Err(error) => to_s3(error),
         }
+    }
+
+    /// Fails once `end` has come, in Unix seconds, by the front's clock or by a gateway's. A token does too.
+    pub(crate) async fn check_unexpired(&self, end: u64) -> S3Result<()> {
+        let by_gateway = async { self.clients.lease()?.wall_ms().await };
+        if now_ms() / 1000 >= end || Box::pin(by_gateway).await.map_err(to_s3)? / 1000 >= end {
+            return Err(s3_error!(AccessDenied, "Request has expired"));
+        }
+        Ok(())
+    }
+
+    /// Whether its token lacks `verb`, though a gateway accepts it.
+    pub(crate) fn lacks(&self, verb: Verb, bucket: &str, name: &str) -> bool {
+        let had_it = self.first_claims.as_ref().is_some_and(|it| it.allows(verb, bucket, name));
+        !had_it && !self.is_refused() && self.require(&[verb], bucket, name).is_err()
     }
 
     pub(crate) fn is_anonymous(&self) -> bool {

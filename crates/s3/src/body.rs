@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use aws_lc_rs::digest;
 use base64_simd::STANDARD as BASE64;
@@ -21,7 +22,7 @@ use crate::access::ByPrefixUrl;
 use crate::accounts::Account;
 use crate::aws_chunked::{self, Trailer, bad_trailer};
 use crate::checksum::{self, Algorithm, Checksum, Hasher};
-use crate::detail::{Detail, Found};
+use crate::detail::Detail;
 use crate::error::{custom, to_s3};
 use crate::hashing::Md5;
 use crate::headers;
@@ -170,9 +171,8 @@ pub(crate) struct Body {
     current: Bytes,
     /// How the body ended, once it has.
     end: Option<S3Result<()>>,
-    /// See [`Detail::based_on`].
-    based_on: Option<u64>,
-    found: Option<Found>,
+    /// What is to be kept about the source of a part.
+    source: Option<Box<Detail>>,
     pub(crate) order: Order,
     /// The URL that it came by, until that has been checked again at the body's end. Its holder
     /// could otherwise keep a put open, and end it long after the URL had been revoked.
@@ -254,8 +254,7 @@ impl Body {
             hasher,
             current: Bytes::new(),
             end: None,
-            based_on: None,
-            found: None,
+            source: None,
             order: Order::Any,
             url: None,
             held_back: Vec::new(),
@@ -265,14 +264,15 @@ impl Body {
     /// Notes the URL for a prefix by which it is put as `name`, if any.
     pub(crate) fn by_url(mut self, url: Option<ByPrefixUrl>, name: &str) -> Self {
         if let Some(url) = url.as_ref().filter(|it| it.delivery().is_live(name)) {
-            self.pieces = url.until_revoked(self.pieces.into_inner(), |error| error).fuse();
+            self.pieces =
+                url.until_revoked(self.pieces.into_inner(), Duration::ZERO, |error| error).fuse();
         }
         Self { url: url.map(Box::new), ..self }
     }
 
     /// Notes what a part is copied from.
-    pub(crate) fn of_source(self, based_on: Option<u64>, found: Option<Found>) -> Self {
-        Self { based_on, found, ..self }
+    pub(crate) fn of_source(self, source: Detail) -> Self {
+        Self { source: Some(source.into()), ..self }
     }
 
     /// Reads the whole body, only to learn its digests.
@@ -296,8 +296,8 @@ impl Body {
     }
 
     fn describe(&self) -> Tag {
-        let mut detail = Detail::new(self.checksum(), &[]);
-        (detail.based_on, detail.found) = (self.based_on, self.found);
+        let mut detail = self.source.as_deref().cloned().unwrap_or_default();
+        detail.checksum = self.checksum();
         detail.into_tag(self.etag())
     }
 

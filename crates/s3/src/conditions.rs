@@ -59,20 +59,28 @@ impl Preconditions {
 
     /// In the order of 13.2.2: an ETag outranks its date.
     pub(crate) fn judge(&self, object: &ObjectInfo) -> Verdict {
-        let (own, modified) = (etag::of(object), timestamp(object.modified_ms));
+        let own = etag::of(object);
+        let is_unchanged = |date: &Timestamp| is_unchanged_since(object, date);
         let has = |list: &[ETagCondition], is_same: fn(&ETag, &ETag) -> bool| {
             list.iter().any(|it| it.as_etag().is_none_or(|it| is_same(it, &own)))
         };
-        let unmodified = self.if_unmodified_since.as_ref().is_none_or(|date| modified <= *date);
+        let unmodified = self.if_unmodified_since.as_ref().is_none_or(is_unchanged);
         if !self.if_match.as_ref().map_or(unmodified, |list| has(list, ETag::strong_cmp)) {
             return Verdict::Failed;
         }
-        let unchanged = self.if_modified_since.as_ref().is_some_and(|date| modified <= *date);
+        let unchanged = self.if_modified_since.as_ref().is_some_and(is_unchanged);
         if self.if_none_match.as_ref().map_or(unchanged, |list| has(list, ETag::weak_cmp)) {
             return Verdict::NotModified;
         }
         Verdict::Holds
     }
+}
+
+/// Whether no other version can have been seen with this `date`. A date has whole seconds, clocks differ,
+/// and an old version returns when a newer one is removed.
+pub(crate) fn is_unchanged_since(object: &ObjectInfo, date: &Timestamp) -> bool {
+    timestamp(object.modified_ms) <= *date
+        && object.former_ms().is_none_or(|it| timestamp(it) < *date)
 }
 
 /// The condition of a write, which the cluster tests at the commit. It can test one ETag.

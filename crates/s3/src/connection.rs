@@ -67,10 +67,11 @@ pub(crate) async fn serve_connection(
     // Asking for that now covers the death of this process too.
     _ = socket.reset_on_close(true);
     let place = handler.places.enter(permit);
+    let activity = Arc::new(Activity::default());
     let serve = async {
         let Some(tls) = tls else {
             let origin = (address, accepted, Some(spoke_by));
-            return serve_http(&mut socket, origin, &place, handler, &drain).await;
+            return serve_http(&mut socket, origin, (&place, &activity), handler, &drain).await;
         };
         let handshake = tls.accept_with(&mut socket, |it| it.set_buffer_limit(Some(PIECE_BYTES)));
         let begin = async {
@@ -84,12 +85,13 @@ pub(crate) async fn serve_connection(
             begun = begin => match begun { Ok(begun) => begun, Err(_) => return false },
             _ = timeout(IDLE_TIME, drain.last_call()) => return false,
         };
-        serve_http(socket, (address, accepted, None), &place, handler, &drain).await
+        serve_http(socket, (address, accepted, None), (&place, &activity), handler, &drain).await
     };
     let is_cut = tokio::select! {
         biased;
         () = place.lost() => false,
         is_cut = serve => is_cut,
+        () = drain.overdue(|| activity.progress()) => true,
     };
     _ = socket.reset_on_close(is_cut);
     open.dec();
@@ -100,7 +102,7 @@ pub(crate) async fn serve_connection(
 async fn serve_http<S>(
     mut socket: S,
     (address, accepted, first_sent_by): (SocketAddr, Instant, Option<Instant>),
-    place: &Arc<Place>,
+    (place, activity): (&Arc<Place>, &Arc<Activity>),
     handler: Arc<Handler>,
     drain: &Drain,
 ) -> bool
@@ -114,12 +116,11 @@ where
     let (is_first, is_muted) = (AtomicBool::new(true), &AtomicBool::new(false));
     let (interim, is_chunked) = (Interim::default(), &AtomicBool::new(false));
     let is_cut = |error: hyper::Error| error.is_user() && is_chunked.load(Ordering::Relaxed);
-    let activity = Arc::new(Activity::default());
     let is_unheeded = &AtomicBool::new(false);
     let service = service_fn(|mut request: Request<_>| {
         // Only these can wait for a writer.
-        let is_viewer =
-            request.method() == Method::GET && request.uri().path().starts_with(prefix_url::START);
+        let is_get = request.method() == Method::GET;
+        let is_viewer = is_get && request.uri().path().starts_with(prefix_url::START);
         let under_way = activity.begin_request(is_viewer);
         let now = Instant::now();
         let is_first = is_first.swap(false, Ordering::Relaxed);
@@ -140,6 +141,9 @@ where
                 .store(reads_no_refusal && !ffmpeg::is_no_news(answer.status()), Ordering::Relaxed);
             is_muted.store(is_ignored && ffmpeg::is_no_news(answer.status()), Ordering::Relaxed);
             is_chunked.store(!answer.headers().contains_key(CONTENT_LENGTH), Ordering::Relaxed);
+            if is_get && !is_chunked.load(Ordering::Relaxed) {
+                activity.note_download();
+            }
             if !is_ignored && drain.announced.is_cancelled() {
                 answer.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }

@@ -15,7 +15,7 @@ pub(crate) struct Detail {
     /// How many parts an object was made of; 0 if it was put whole.
     #[prost(uint32, tag = "2")]
     pub(crate) parts: u32,
-    /// Their sizes. Left out if they vary too much to fit, which no SDK's do.
+    /// Their sizes. Left out if they vary too much to fit, and the object then has one part.
     #[prost(message, repeated, tag = "3")]
     runs: Vec<Run>,
     /// Of a part that was copied from the object which it is for: the version that was read. The
@@ -34,6 +34,9 @@ pub(crate) struct Detail {
     /// Of an upload whose client has shown that it writes new content, and not a copy of the whole.
     #[prost(bool, tag = "8")]
     pub(crate) may_cut: bool,
+    /// Of a part that was copied: the id of its source's version, if the answer names one.
+    #[prost(string, optional, tag = "9")]
+    pub(crate) source_id: Option<String>,
 }
 
 /// The whole object that a part's source turned out to be.
@@ -79,7 +82,15 @@ impl Detail {
         tag
     }
 
-    /// The size of each part, if that is known.
+    /// That of an object. If the sizes of its parts were not kept, it has one.
+    pub(crate) fn of_object(object: &ObjectInfo) -> Self {
+        let detail = Self::of(object.tag.as_ref());
+        if detail.parts == 0 || !detail.runs.is_empty() {
+            return detail;
+        }
+        Self { parts: 1, runs: vec![Run { size: object.size, count: 1 }], ..detail }
+    }
+
     pub(crate) fn part_sizes(&self) -> impl Iterator<Item = u64> {
         let sizes =
             self.runs.iter().flat_map(|run| std::iter::repeat_n(run.size, run.count as usize));

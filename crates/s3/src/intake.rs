@@ -107,9 +107,9 @@ impl Intake {
     }
 
     /// Keeps the connection from making room for a newer one, now that it has shown the rights of `account`.
-    pub(crate) async fn keep_place_for(&self, account: &Account, url: Option<u64>) -> S3Result<()> {
+    pub(crate) fn keep_place_for(&self, account: &Account, url: Option<u64>) -> S3Result<()> {
         match self.place.as_ref().filter(|_| !account.is_refused()) {
-            Some(place) => Box::pin(place.keep_for(&account.key.access_key, url)).await,
+            Some(place) => place.keep_for(&account.key.access_key, url),
             None => Ok(()),
         }
     }
@@ -227,7 +227,7 @@ impl Intake {
             });
         }
         let account = self.signer.get().ok_or_else(|| s3_error!(MalformedPOSTRequest))?;
-        self.keep_place_for(account, None).await?;
+        self.keep_place_for(account, None)?;
         let too_large = || s3_error!(EntityTooLarge, "A form may not exceed 32 MiB.");
         if copier.copied >= OWN_BYTES && self.set_aside.get().is_none() {
             let length = Some(self.length.unwrap_or(MAX_FORM_BYTES));

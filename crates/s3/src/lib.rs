@@ -75,6 +75,6 @@ pub use delivery::{CacheRule, Delivery};
 pub use hosted::{Host, Hosted};
 pub use keys::AccessKey;
 pub use prefix_url::{presign_prefix, revocation_of};
-pub use presign::{MAX_PRESIGN_TIME, presign, presign_part};
+pub use presign::{MAX_PRESIGN_TIME, presign, presign_part, presign_version};
 pub use server::Server;
 pub use setup_error::Error;

@@ -38,6 +38,8 @@ struct State {
     on_parting: Option<Lull>,
     has_parted: bool,
     is_sending: bool,
+    /// The last request is a get whose answer has a length.
+    is_download: bool,
     /// Counts requests and writes, each of which ends a lull.
     moves: u64,
 }
@@ -87,8 +89,20 @@ impl Activity {
     pub(crate) fn begin_request(self: &Arc<Self>, is_viewer: bool) -> UnderWay {
         let state = &mut *self.0.lock();
         (state.has_request, state.on_parting) = (true, is_viewer.then_some(Lull::Parted));
+        state.is_download = false;
         state.moves += 1;
         UnderWay(self.clone())
+    }
+
+    /// The last request has turned out to be the download of a saved version.
+    pub(crate) fn note_download(&self) {
+        self.0.lock().is_download = true;
+    }
+
+    /// A number that rises as such a download moves.
+    pub(crate) fn progress(&self) -> Option<u64> {
+        let state = self.0.lock();
+        state.is_download.then_some(state.moves)
     }
 
     /// Has the present request dropped as soon as its client leaves.

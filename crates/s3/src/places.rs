@@ -11,7 +11,7 @@ use keelhaul_mux::Permit;
 use parking_lot::Mutex;
 use s3s::{S3Result, s3_error};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::timeout;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Holder {
@@ -34,9 +34,9 @@ pub(crate) struct Places {
     /// How many access keys there are now.
     keys: Box<dyn Fn() -> usize + Send + Sync>,
     tally: Mutex<Tally>,
-    /// By when the viewers that have left so far should have given up their places.
-    vacated_by: Mutex<Instant>,
-    freed: Notify,
+    /// With no more free than this, places are short. No share is used up sooner.
+    few: u32,
+    shortage: Notify,
 }
 
 struct Tally {
@@ -57,8 +57,8 @@ impl Places {
         Arc::new(Self {
             keys: Box::new(keys),
             tally: Mutex::new(Tally { free: count, held: HashMap::new() }),
-            vacated_by: Mutex::new(Instant::now()),
-            freed: Notify::new(),
+            few: count / 4 + 1,
+            shortage: Notify::new(),
         })
     }
 
@@ -87,29 +87,18 @@ impl Place {
         }
     }
 
-    /// Waits for `time`, after which its viewer counts as having left. Others wait for its place meanwhile.
+    /// Waits for `time`, after which its viewer counts as having left, or only until places are short.
     pub(crate) async fn vacate_in(&self, time: Duration) {
-        // As long again, since that timer may be late.
-        *self.places.vacated_by.lock() = Instant::now() + 2 * time;
-        sleep(time).await;
+        let shortage = self.places.shortage.notified();
+        if self.places.tally.lock().free > self.places.few {
+            _ = timeout(time, shortage).await;
+        }
     }
 
-    /// Keeps it from making room for a newer connection, unless that key or `url` has its share
-    /// even without the viewers that have left.
-    pub(crate) async fn keep_for(&self, access_key: &str, url: Option<u64>) -> S3Result<()> {
-        let vacated_by = *self.places.vacated_by.lock();
-        loop {
-            let freed = self.places.freed.notified();
-            if self.try_keep_for(access_key, url) {
-                return Ok(());
-            } else if Instant::now() >= vacated_by {
-                return Err(s3_error!(
-                    SlowDown,
-                    "This key or URL has its share of the connections."
-                ));
-            }
-            _ = timeout_at(vacated_by, freed).await;
-        }
+    /// Keeps it from making room for a newer connection, unless that key or `url` has its share.
+    pub(crate) fn keep_for(&self, access_key: &str, url: Option<u64>) -> S3Result<()> {
+        let refusal = || s3_error!(SlowDown, "This key or URL has its share of the connections.");
+        self.try_keep_for(access_key, url).then_some(()).ok_or_else(refusal)
     }
 
     fn try_keep_for(&self, access_key: &str, url: Option<u64>) -> bool {
@@ -128,6 +117,9 @@ impl Place {
             return false;
         }
         *free -= 1;
+        if *free <= self.places.few {
+            self.places.shortage.notify_waiters();
+        }
         for holder in self.holders.get_or_init(|| holders) {
             *held.entry(holder.clone()).or_default() += 1;
         }
@@ -146,6 +138,5 @@ impl Drop for Place {
                 held.insert(holder, count - 1);
             }
         }
-        self.places.freed.notify_waiters();
     }
 }

@@ -198,17 +198,16 @@ impl PrefixUrl {
         })
     }
 
-    pub(crate) fn check_unexpired(&self) -> S3Result<()> {
-        let lasts = keelhaul_model::now_ms() / 1000 < self.grant.expires;
-        lasts.then_some(()).ok_or_else(|| s3_error!(AccessDenied, "Request has expired"))
+    /// In Unix seconds.
+    pub(crate) fn expires(&self) -> u64 {
+        self.grant.expires
     }
 
-    /// Checks all but whether it has been revoked.
+    /// Checks all but whether it has expired or been revoked.
     pub(crate) fn verify(&self, key: &AccessKey, method: &Method) -> S3Result<()> {
         if !self.is_signed_by(key) {
             return Err(not_signed());
         }
-        self.check_unexpired()?;
         if self.grant.methods & bit(method) == 0 {
             return Err(s3_error!(AccessDenied, "The URL does not allow {method}."));
         }

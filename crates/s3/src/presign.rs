@@ -44,6 +44,22 @@ pub fn presign_part(
     presign_with(endpoint, key, ("PUT", path, &part), validity)
 }
 
+/// The same, for one version of an object. The URL gives that version or an error, whatever is put meanwhile.
+pub fn presign_version(
+    endpoint: &str,
+    key: &AccessKey,
+    (method, path): (&str, &str),
+    version: u64,
+    validity: (SystemTime, Duration),
+) -> Result<String, Error> {
+    if version == 0 || !["GET", "HEAD"].contains(&method) {
+        return Err(Error::Config(
+            "a URL for a version is for GET or HEAD, and versions begin at 1".into(),
+        ));
+    }
+    presign_with(endpoint, key, (method, path, &format!("&versionId={version}")), validity)
+}
+
 /// `more` ends the query, whose parameters must be in byte order.
 fn presign_with(
     endpoint: &str,

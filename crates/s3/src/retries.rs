@@ -27,7 +27,7 @@ pub(crate) struct Attempt {
     /// An earlier attempt with this id may have taken effect, or may yet.
     pub(crate) may_be_repeat: bool,
     /// It is taken for a first attempt, but its SDK calls all of them so.
-    may_hide_retry: bool,
+    pub(crate) may_hide_retry: bool,
     /// Its SDK has not said that it is the last, and a further one would get this one's result.
     pub(crate) has_retries: bool,
     /// An id that other calls may have too. It gives no key until it has been [admitted](Self::admit).
@@ -35,6 +35,10 @@ pub(crate) struct Attempt {
     /// Its key's result may be another call's: see [`crate::ticket`].
     pub(crate) is_ambiguous: bool,
 }
+
+/// The bucket and name of a write that may be a retry, though it says that it is none.
+#[derive(Clone)]
+pub(crate) struct HiddenRetry(pub(crate) Box<str>, pub(crate) Box<str>);
 
 impl Attempt {
     pub(crate) fn of<B>(request: &mut Request<B>) -> Self {
@@ -190,6 +194,24 @@ impl Attempt {
             return Err(caused_by(refusal, bar));
         }
         Err(refusal)
+    }
+
+    /// For a want of rights, which a retry that is not marked may meet though its call has been saved with one of `keys`.
+    pub(crate) async fn unless_saved(
+        &self,
+        client: &Client,
+        (bucket, name): (&str, &str),
+        keys: Vec<Key>,
+        refusal: S3Error,
+    ) -> S3Error {
+        if self.may_hide_retry && *refusal.code() == S3ErrorCode::AccessDenied {
+            for key in keys {
+                if !matches!(Box::pin(client.recall(bucket, name, &key)).await, Ok(None)) {
+                    return in_doubt(refusal);
+                }
+            }
+        }
+        refusal
     }
 
     /// Whether an earlier attempt has given a write of this object its result. The completion of an

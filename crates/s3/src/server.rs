@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::pin::pin;
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt};
+use futures::StreamExt;
 use keelhaul_client::ErrorKind;
 use keelhaul_env::net::TcpListener;
 use keelhaul_mux::{LocalAddress, accept_until};
@@ -121,7 +121,13 @@ impl Server {
             }
             monitor.set_ready(false);
             connections.close();
-            drain.run(delay, accepting.then(|()| connections.wait())).await;
+            // Its successor can have both ports while downloads end here.
+            let served = async {
+                accepting.await;
+                drop(monitor);
+                connections.wait().await;
+            };
+            drain.run(delay, served).await;
         };
         tokio::select! {
             () = serving => {}

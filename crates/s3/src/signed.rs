@@ -5,12 +5,15 @@
 
 use std::collections::HashSet;
 
+use base64_simd::STANDARD as BASE64;
 use http::header::{AUTHORIZATION, DATE};
 use http::{HeaderMap, HeaderName, Uri};
 use s3s::{S3Result, s3_error};
-use time::format_description::well_known::Iso8601;
+use serde_json::Value;
+use time::format_description::well_known::{Iso8601, Rfc3339};
 use time::{Duration, OffsetDateTime};
 
+use crate::form_head::Field;
 use crate::headers::{self, MAX_HEADERS};
 use crate::presign::MAX_PRESIGN_TIME;
 use crate::query::parameters;
@@ -93,6 +96,21 @@ pub(crate) fn date(headers: &HeaderMap) -> Option<OffsetDateTime> {
         true => headers::date(text).map(Into::into),
         false => version_4_date(text),
     }
+}
+
+/// When a presigned URL, or a form with these `fields`, ends, in Unix seconds.
+pub(crate) fn expiry(uri: &Uri, fields: &[Field]) -> Option<u64> {
+    let parameter = |wanted| parameters(uri).find(|it| it.0 == wanted).map(|it| it.1);
+    let end = if let Some((_, policy)) = fields.iter().find(|it| it.0 == "policy") {
+        let policy: Value = serde_json::from_slice(&BASE64.decode_to_vec(policy).ok()?).ok()?;
+        OffsetDateTime::parse(policy["expiration"].as_str()?, &Rfc3339).ok()?.unix_timestamp()
+    } else if parameter("signature").is_some() {
+        parameter("expires")?.parse().ok()?
+    } else {
+        let start = version_4_date(&parameter("x-amz-date")?)?.unix_timestamp();
+        start.checked_add(parameter("x-amz-expires")?.parse().ok()?)?
+    };
+    u64::try_from(end).ok()
 }
 
 fn check_date(headers: &HeaderMap) -> S3Result<()> {

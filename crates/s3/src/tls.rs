@@ -3,16 +3,25 @@
 use std::fs;
 use std::future::pending;
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use keelhaul_mux::tls::certificates;
 use keelhaul_node::reload;
 use parking_lot::RwLock;
+use rustls::crypto::aws_lc_rs::cipher_suite::{
+    TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256,
+};
+use rustls::crypto::{CipherSuiteCommon, CryptoProvider, aws_lc_rs};
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::{SupportedCipherSuite, Tls13CipherSuite};
 use tokio_rustls::TlsAcceptor;
 
 use crate::setup_error::Error;
+
+/// 96 GiB at most. From 128 GiB on, Java asks for a new key with each record until it comes, and rustls takes that
+/// for a flood. It would take the answers to 32 changes in one download for one too, so they must not be frequent.
+const RECORDS_A_KEY: u64 = 3 << 21;
 
 /// Those of a chain and of its key.
 type Files = (PathBuf, PathBuf);
@@ -56,7 +65,7 @@ fn read((chain, key): &Files) -> Result<Contents, Error> {
 fn acceptor((chain, key): &Files, pem: &Contents) -> Result<TlsAcceptor, Error> {
     let certificates = certificates(&pem.0).map_err(|error| Error::in_file(chain, error))?;
     let secret = PrivateKeyDer::from_pem_slice(&pem.1).map_err(|it| Error::in_file(key, it))?;
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let provider = Arc::new(provider());
     let config = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
@@ -64,5 +73,43 @@ fn acceptor((chain, key): &Files, pem: &Contents) -> Result<TlsAcceptor, Error> 
     // Tickets are sent after the handshake, when ffmpeg may have written its put and closed. Its
     // kernel would answer them with a reset, and throw away what it had yet to send.
     config.send_tls13_tickets = 0;
+    config.ignore_client_order = true;
     Ok(Arc::new(config).into())
+}
+
+/// AES-128 comes first, since it is the fastest.
+fn provider() -> CryptoProvider {
+    static SUITES: LazyLock<[Tls13CipherSuite; 3]> = LazyLock::new(|| {
+        [TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256].map(
+            |it| {
+                let usual = it.tls13().expect("a suite of TLS 1.3");
+                let CipherSuiteCommon { suite, hash_provider, .. } = usual.common;
+                let common = CipherSuiteCommon {
+                    suite,
+                    hash_provider,
+                    confidentiality_limit: RECORDS_A_KEY,
+                };
+                Tls13CipherSuite { common, ..*usual }
+            },
+        )
+    });
+    let mut provider = aws_lc_rs::default_provider();
+    provider.cipher_suites.retain(|it| it.tls13().is_none());
+    provider
+        .cipher_suites
+        .sort_by_key(|it| !it.suite().as_str().is_some_and(|it| it.contains("AES_128")));
+    provider.cipher_suites.splice(..0, SUITES.iter().map(SupportedCipherSuite::Tls13));
+    provider
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_key_is_changed_before_java_would_ask_for_that() {
+        let suites = provider().cipher_suites;
+        let limits = suites.iter().filter_map(|it| Some(it.tls13()?.common.confidentiality_limit));
+        assert!(limits.max().unwrap() < (1 << 37) / (16 << 10));
+    }
 }

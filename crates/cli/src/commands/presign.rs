@@ -6,7 +6,9 @@ use anyhow::{Context, bail, ensure};
 use clap::builder::ArgPredicate;
 use keelhaul_client::Client;
 use keelhaul_model::units::Time;
-use keelhaul_s3::{CacheRule, Delivery, presign, presign_part, presign_prefix, revocation_of};
+use keelhaul_s3::{
+    CacheRule, Delivery, presign, presign_part, presign_prefix, presign_version, revocation_of,
+};
 
 use super::s3::Keys;
 use crate::remote::part::Part;
@@ -23,6 +25,12 @@ pub(crate) struct Args {
     /// Have every front refuse a URL that --prefix made with one of the keys
     #[arg(long, value_name = "URL", conflicts_with_all = ["url", "prefix", "upload", "part", "Stream"])]
     revoke: Option<String>,
+    /// Make a URL that gives this version or an error, whatever is put meanwhile
+    #[arg(long, conflicts_with_all = ["prefix", "revoke", "upload", "part"])]
+    version: Option<u64>,
+    /// The same for the current version. Use it for a program that seeks or reconnects, as ffmpeg does
+    #[arg(long, conflicts_with_all = ["version", "prefix", "revoke", "upload", "part"])]
+    pin: bool,
     /// The S3 front, as its clients reach it
     #[arg(long, env = "AWS_ENDPOINT_URL", value_name = "URL")]
     #[arg(default_value = "http://127.0.0.1:9000")]
@@ -113,19 +121,33 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     } else {
         url.expect_object()?;
         let [method] = &methods[..] else { bail!("only a URL for a prefix has several methods") };
-        presign(&args.endpoint, key, (method, &path), validity)?
+        let version = match args.pin {
+            true => Some(
+                client_with(key.token.as_deref(), &args.cluster)?
+                    .head(&url.bucket, &url.name, None)
+                    .await?
+                    .id(),
+            ),
+            false => args.version,
+        };
+        match version {
+            Some(it) => presign_version(&args.endpoint, key, (method, &path), it, validity)?,
+            None => presign(&args.endpoint, key, (method, &path), validity)?,
+        }
     })?)
 }
 
 /// A front looks for a revocation in the bucket of the tenant whose token the URL's key has.
 async fn revoke(url: &str, args: &Args) -> anyhow::Result<()> {
-    let (keys, mut config) = (args.keys.load(&args.cluster)?, args.cluster.config()?);
+    let (keys, config) = (args.keys.load(&args.cluster)?, args.cluster.config()?);
     let (token, bucket, revoked) = revocation_of(url, &keys, &config.token)?;
-    let client = if token == config.token {
-        args.cluster.connect()?
-    } else {
-        (config.token, config.token_file) = (token.to_owned(), None);
-        Client::new(config)?
-    };
-    Ok(client.revoke_url(&bucket, revoked).await?)
+    Ok(client_with(Some(token), &args.cluster)?.revoke_url(&bucket, revoked).await?)
+}
+
+/// A key's `token` may be another tenant's than the config's.
+fn client_with(token: Option<&str>, cluster: &Cluster) -> anyhow::Result<Client> {
+    let mut config = cluster.config()?;
+    let Some(token) = token.filter(|it| *it != config.token) else { return cluster.connect() };
+    (config.token, config.token_file) = (token.to_owned(), None);
+    Ok(Client::new(config)?)
 }

@@ -146,6 +146,7 @@ impl Directory {
                     token,
                     welcomed_at: Instant::now(),
                     welcomed_ms: welcome.time_ms,
+                    skipped_ms: welcome.skipped_ms,
                     origin: welcome.origin,
                     was_cut_off: welcome.cut_off,
                 }))

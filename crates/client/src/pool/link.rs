@@ -43,6 +43,8 @@ pub(crate) struct Link {
     pub(super) welcomed_at: Instant,
     /// The gateway's clock at that time, in Unix milliseconds.
     pub(super) welcomed_ms: u64,
+    /// How much of that was due to dates that the cluster skips (O-2).
+    pub(crate) skipped_ms: u64,
     /// The catalog's origin at that time (O-73).
     pub(super) origin: Option<u64>,
     /// The gateway was cut off from the cluster at that time (O-79).

@@ -356,6 +356,9 @@ pub struct Tombstone {
     pub stamp_ms: Stamp,
     #[prost(message, required, tag = "2")]
     pub version: Version,
+    /// The latest date of the name's versions, if the next could have that second too. Otherwise 0.
+    #[prost(uint64, tag = "3")]
+    pub former_ms: u64,
 }
 
 impl Tombstone {

@@ -75,7 +75,9 @@ pub(super) fn set(
             view.put(at.kept(source.record.info.id()), &source);
         }
         let old = if is_current { Some(source.record) } else { object };
-        (info.version, new.stamp_ms) = (versions.advance(view, old)?.0, view.stamp_ms());
+        let (Version(version), former_ms) = versions.advance(view, old)?;
+        (info.version, new.stamp_ms) = (version, view.stamp_ms());
+        info.follow(former_ms);
     }
     new.info = info;
     view.put(at.object(), &new);

@@ -22,6 +22,14 @@ pub(super) struct Versions<'a> {
     pub(super) versioning: Option<Versioning>,
 }
 
+impl Kept {
+    /// The latest date that a read of its name can have shown so far.
+    fn last_date_ms(&self) -> u64 {
+        let own = (!self.is_marker).then_some(self.record.info.modified_ms);
+        own.max(self.record.info.former_ms()).unwrap_or(0)
+    }
+}
+
 impl Versions<'_> {
     /// Whether what is written now will be kept.
     pub(super) fn are_kept(self) -> bool {
@@ -56,14 +64,20 @@ impl Versions<'_> {
         }
     }
 
-    /// Makes way for a new object or marker, and gives the number for it.
-    pub(super) fn advance(self, view: &mut View<'_>, object: Option<Record>) -> Result<Version> {
+    /// Makes way for a new object or marker, and gives the number for it, and the latest date before it.
+    pub(super) fn advance(
+        self,
+        view: &mut View<'_>,
+        object: Option<Record>,
+    ) -> Result<(Version, u64)> {
         let Some(latest) = self.latest(view, object)? else {
             let key = self.at.tombstone();
             let tombstone = view.get::<Tombstone>(&key)?.inspect(|_| view.remove(key));
-            return Ok(tombstone.map_or(view.guard.floor, |it| it.version).next());
+            let (last, former_ms) =
+                tombstone.map_or((view.guard.floor, 0), |it| (it.version, it.former_ms));
+            return Ok((last.next(), former_ms));
         };
-        let version = Version(latest.record.info.version);
+        let (version, former_ms) = (Version(latest.record.info.version), latest.last_date_ms());
         let old = self.vacate(view, latest);
         if self.would_keep(&old.record) {
             let replaced = Some(Replaced { stamp_ms: view.stamp_ms(), date_ms: view.sent_ms });
@@ -71,7 +85,7 @@ impl Versions<'_> {
         } else {
             self.discard(view, old)?;
         }
-        Ok(version.next())
+        Ok((version.next(), former_ms))
     }
 
     /// Removes the latest if it is a marker, and gives its receipt a new home if it is an object. The
@@ -122,19 +136,20 @@ impl Versions<'_> {
         if object.is_some() {
             view.remove(self.at.object());
         }
-        let Version(version) = self.advance(view, object)?;
+        let (Version(version), former_ms) = self.advance(view, object)?;
         if self.versioning.is_none() {
-            self.bury(view, version.saturating_sub(1));
+            self.bury_dated(view, version.saturating_sub(1), former_ms);
             return Ok(0);
         }
         let (modified_ms, versioned) = (view.sent_ms, self.are_kept());
-        let info = ObjectInfo {
+        let mut info = ObjectInfo {
             version,
             modified_ms,
             versioned,
             past: view.new_past(),
             ..ObjectInfo::default()
         };
+        info.follow(former_ms);
         let record = Record::bare(info, view.stamp_ms());
         view.put(self.at.marker(), &Kept { record, is_marker: true, replaced: None });
         Ok(version)
@@ -142,7 +157,13 @@ impl Versions<'_> {
 
     /// Keeps the last `version` of a name that has no latest from being used again.
     pub(super) fn bury(self, view: &mut View<'_>, version: u64) {
-        let tombstone = Tombstone { stamp_ms: view.stamp_ms(), version: Version(version) };
+        self.bury_dated(view, version, view.sent_ms);
+    }
+
+    fn bury_dated(self, view: &mut View<'_>, version: u64, date_ms: u64) {
+        let former_ms = if date_ms / 1000 >= view.sent_ms / 1000 { date_ms } else { 0 };
+        let tombstone =
+            Tombstone { stamp_ms: view.stamp_ms(), version: Version(version), former_ms };
         view.put(self.at.tombstone(), &tombstone);
     }
 

@@ -234,13 +234,15 @@ fn store(
     if let Some(completion) = content.completes {
         multipart::complete(view, position, completion, size)?;
     }
-    receipt.version = versions.advance(view, state.record.take())?;
+    let (version, former_ms) = versions.advance(view, state.record.take())?;
+    receipt.version = version;
     receipt.versioned = versions.are_kept();
     receipt.live_id = live::committed_id(view, intent, state.progress.as_ref())?;
     // The receipt lives in the object's record, so a fresh upload adds one key.
     let Content { layout, metadata, tag, .. } = content;
     let mut record = Record::new(&intent.key, &receipt, layout, metadata, tag);
     (record.info.retention_ms, record.info.past) = (versions.retention_ms(), view.new_past());
+    record.info.follow(former_ms);
     let of_upload = upload.and_then(|it| retention::of_upload(view, &it));
     for asked in of_upload.iter().chain(intent.retention.as_deref()) {
         retention::raise(view, &mut record.info, record.stamp_ms, asked);

@@ -9,7 +9,7 @@ use s3s::dto::{
     PutObjectAclInput, PutObjectAclOutput, Type,
 };
 use s3s::header::X_AMZ_ACL;
-use s3s::{S3ErrorCode, S3Request, S3Result, s3_error};
+use s3s::{S3ErrorCode, S3Request, S3Response, S3Result, s3_error};
 
 use super::caller::Caller;
 use super::settings::set_document;
@@ -51,24 +51,27 @@ pub(super) fn check_bucket_acl(acl: &str) -> S3Result<()> {
 pub(super) async fn get_object_acl(
     caller: &Caller,
     request: S3Request<GetObjectAclInput>,
-) -> S3Result<GetObjectAclOutput> {
+) -> S3Result<S3Response<GetObjectAclOutput>> {
     let GetObjectAclInput { bucket, key, version_id, .. } = request.input;
-    Target::find(caller, (&bucket, &key), version_id.as_deref()).await?.head(caller).await?;
+    let target = Target::find(caller, (&bucket, &key), version_id.as_deref()).await?;
+    let object = target.head(caller).await?;
     let is_public = caller.account.settings(&bucket).await?.policy.allows_get(&key);
     let grants = Some(grants(caller, is_public));
-    Ok(GetObjectAclOutput { grants, owner: Some(caller.owner()), ..Default::default() })
+    let output = GetObjectAclOutput { grants, owner: Some(caller.owner()), ..Default::default() };
+    Ok(target.answer(&object, output))
 }
 
 /// Succeeds only if it would change nothing.
 pub(super) async fn put_object_acl(
     caller: &Caller,
     request: S3Request<PutObjectAclInput>,
-) -> S3Result<PutObjectAclOutput> {
+) -> S3Result<S3Response<PutObjectAclOutput>> {
     let PutObjectAclInput { bucket, key, version_id, acl, access_control_policy, .. } =
         request.input;
-    Target::find(caller, (&bucket, &key), version_id.as_deref()).await?.head(caller).await?;
+    let target = Target::find(caller, (&bucket, &key), version_id.as_deref()).await?;
+    let object = target.head(caller).await?;
     let acl = canned_form(caller, acl.as_ref().map(|it| it.as_str()), access_control_policy)?;
-    expect(caller, (&bucket, &key), acl).await.map(|()| Default::default())
+    expect(caller, (&bucket, &key), acl).await.map(|()| target.answer(&object, Default::default()))
 }
 
 /// A write may ask for an ACL only if its object will have that anyway.

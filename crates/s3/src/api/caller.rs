@@ -35,6 +35,7 @@ impl Caller {
         let account = account.ok_or_else(|| s3_error!(AccessDenied))?.clone();
         let attempt = request.extensions.get().cloned().ok_or_else(|| s3_error!(InternalError))?;
         let is_signed = request.extensions.get::<Head>().is_some_and(|it| it.signer.is_some());
+        let is_signed = is_signed && !account.is_anonymous();
         let sender =
             request.extensions.get::<Arc<Sender>>().ok_or_else(|| s3_error!(InternalError))?;
         Self::new(account, attempt, sender.clone(), is_signed)

@@ -30,7 +30,7 @@ pub(super) async fn complete_multipart_upload(
     mut request: S3Request<CompleteMultipartUploadInput>,
 ) -> S3Result<CompleteMultipartUploadOutput> {
     let named = request.input.multipart_upload.take().and_then(|it| it.parts).unwrap_or_default();
-    let input = &request.input;
+    let (input, at) = (&request.input, (&*request.input.bucket, &*request.input.key));
     let upload = upload(caller, &input.bucket, &input.key, &input.upload_id)?;
     let (_, begun_with) = upload_id::parse(&input.upload_id)?;
     let condition = conditions::for_write(&request.headers)?.or(begun_with);
@@ -61,7 +61,7 @@ pub(super) async fn complete_multipart_upload(
             drop((named, saved));
             if detail_of(&page).retain_until_ms.is_some() {
                 // Another key may have begun the upload.
-                retention::check_rights(caller, (&input.bucket, &input.key))?;
+                retention::check_rights(caller, at)?;
             }
             let key = given_key.clone().unwrap_or(own_key);
             let joined = join(&request, (&upload, &page), (&parts, etag), options(key)).await?;
@@ -88,19 +88,32 @@ pub(super) async fn complete_multipart_upload(
             check_whole(input, earlier.size, &checksum_of(&earlier))?;
             earlier
         }
-        Err(error) => return Err(to_s3(error)),
+        Err(error) => {
+            let refusal = to_s3(error);
+            return Err(caller
+                .attempt
+                .unless_saved(&caller.client, at, vec![own_key], refusal)
+                .await);
+        }
     };
-    let (location, checksum) = (Some(url_of(&request)), checksum_of(&object));
+    Ok(completed(request, &object))
+}
+
+fn completed(
+    request: S3Request<CompleteMultipartUploadInput>,
+    object: &ObjectInfo,
+) -> CompleteMultipartUploadOutput {
+    let (location, checksum) = (Some(url_of(&request)), checksum_of(object));
     let output = CompleteMultipartUploadOutput {
         location,
-        version_id: version_id::of(&object),
+        version_id: version_id::of(object),
         bucket: Some(request.input.bucket),
         key: Some(request.input.key),
-        e_tag: Some(etag::of(&object)),
+        e_tag: Some(etag::of(object)),
         checksum_type: Some(checksum.kind()),
         ..CompleteMultipartUploadOutput::default()
     };
-    Ok(with_checksum!(output, Some(checksum)))
+    with_checksum!(output, Some(checksum))
 }
 
 /// The result of the first of these `completions` of an upload that has ended, if any has one.

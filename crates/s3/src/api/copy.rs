@@ -235,7 +235,7 @@ pub(super) async fn upload_part_copy(
     };
     let at = (&*request.input.bucket, &*request.input.key);
     let earlier = caller.attempt.or_earlier(&caller.client, at, refusal).await?;
-    Ok(copied_part(earlier.tag, earlier.modified_ms, None))
+    Ok(copied_part(earlier.tag, earlier.modified_ms))
 }
 
 async fn copy_part(
@@ -261,23 +261,20 @@ async fn copy_part(
         return Err(error);
     }
     let is_of_itself = from.is((&input.bucket, &input.key)) && from.version_id.is_none();
-    let based_on = is_of_itself.then_some(download.info().version);
-    let copy_source_version_id = from.target().shown(download.info());
+    let mut source = Detail::default();
+    source.based_on = is_of_itself.then_some(download.info().version);
+    source.source_id = from.target().shown(download.info());
     let is_pinned = from.version_id.is_some() || from.conditions.are_given();
     let ObjectInfo { checksum, size, .. } = *download.info();
     let name = etag_digest(&format!("{}/{}", from.bucket, from.name));
-    let found = (!is_pinned).then_some(Found { name, checksum, size });
-    let mut body = Body::copied(&caller.account, download, claims).of_source(based_on, found);
+    source.found = (!is_pinned).then_some(Found { name, checksum, size });
+    let mut body = Body::copied(&caller.account, download, claims).of_source(source);
     let part = store_part(caller, &upload, input.part_number, &mut body).await?;
-    Ok(copied_part(part.tag, part.modified_ms, copy_source_version_id))
+    Ok(copied_part(part.tag, part.modified_ms))
 }
 
-fn copied_part(
-    tag: Option<Tag>,
-    modified_ms: u64,
-    copy_source_version_id: Option<String>,
-) -> UploadPartCopyOutput {
-    let checksum = Detail::of(tag.as_ref()).checksum;
+fn copied_part(tag: Option<Tag>, modified_ms: u64) -> UploadPartCopyOutput {
+    let Detail { checksum, source_id: copy_source_version_id, .. } = Detail::of(tag.as_ref());
     let result = CopyPartResult {
         e_tag: tag.map(|it| ETag::Strong(it.etag)),
         last_modified: Some(timestamp(modified_ms)),

@@ -304,6 +304,8 @@ fn is_described(object: &ObjectIdentifier) -> bool {
 
 fn check_description(object: &ObjectIdentifier, found: &ObjectInfo) -> S3Result<()> {
     let holds = object.size.is_none_or(|size| size == found.size as i64)
-        && object.last_modified_time.as_ref().is_none_or(|it| *it == timestamp(found.modified_ms));
+        && object.last_modified_time.as_ref().is_none_or(|it| {
+            *it == timestamp(found.modified_ms) && conditions::is_unchanged_since(found, it)
+        });
     holds.then_some(()).ok_or_else(condition_failed)
 }

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future};
@@ -15,7 +16,7 @@ use s3s::{S3Request, S3Response, S3Result};
 use sync_wrapper::SyncStream;
 
 use super::caller::Caller;
-use crate::access::ByPrefixUrl;
+use crate::access::{ByPrefixUrl, DOWNLOAD_OVERTIME};
 use crate::body::PIECE_BYTES;
 use crate::error::to_s3;
 use crate::metadata;
@@ -74,8 +75,9 @@ impl Followed {
 
     pub(super) fn into_body(self, caller: &Caller, url: &ByPrefixUrl) -> StreamingBlob {
         let lease = Arc::clone(&caller.client);
+        let overtime = if self.saved().is_some() { DOWNLOAD_OVERTIME } else { Duration::ZERO };
         let pieces = self.into_pieces().map_err(io::Error::from).boxed();
-        let pieces = url.until_revoked(pieces, io::Error::other);
+        let pieces = url.until_revoked(pieces, overtime, io::Error::other);
         StreamingBlob::wrap(SyncStream::new(pieces.inspect_ok(move |_| _ = &lease)))
     }
 

@@ -27,6 +27,7 @@ pub(crate) use self::form::Posted;
 pub(crate) use self::list::VersionRows;
 use crate::error::cause_of;
 use crate::head::Head;
+use crate::retries::HiddenRetry;
 
 /// How often a write examines an object that keeps changing, before it leaves that to its client.
 const ROUNDS: u64 = 8;
@@ -46,6 +47,16 @@ fn refuse(caller: &Caller, operation: &str, error: S3Error) -> S3Error {
         S3ErrorCode::NoSuchBucket if END_WITH_BUCKET.contains(&operation) => error,
         _ => caller.attempt.judge(error),
     }
+}
+
+/// See [`crate::retries::Attempt::unless_saved`]. A delete has the key of its first round.
+async fn unless_saved(
+    caller: &Caller,
+    HiddenRetry(bucket, name): HiddenRetry,
+    error: S3Error,
+) -> S3Error {
+    let keys = [caller.attempt.key(), caller.attempt.key_for(0)].into_iter().flatten().collect();
+    caller.attempt.unless_saved(&caller.client, (&bucket, &name), keys, error).await
 }
 
 /// An operation gives its output, or a whole response if it has more to say than that can hold.
@@ -78,7 +89,11 @@ macro_rules! operations {
             ) -> S3Result<S3Response<dto::$output>> {
                 let caller = Caller::of(&request)?;
                 Head::restore(&mut request)?;
-                let answer = $module::$served(&caller, request).await;
+                let retry = request.extensions.remove::<HiddenRetry>();
+                let answer = match ($module::$served(&caller, request).await, retry) {
+                    (Err(error), Some(retry)) => Err(unless_saved(&caller, retry, error).await),
+                    (answer, _) => answer,
+                };
                 Ok(Answer::from(answer.map_err(|error| refuse(&caller, stringify!($served), error))?).0)
             })*
 

@@ -22,8 +22,8 @@ use super::arguments::page_size;
 use super::caller::Caller;
 use super::follow::Followed;
 use super::retention::retained_until;
-use super::version_id::Target;
-use crate::access::ByPrefixUrl;
+use super::version_id::{self, Target};
+use crate::access::{ByPrefixUrl, DOWNLOAD_OVERTIME};
 use crate::body::PIECE_BYTES;
 use crate::checksum::with_checksum;
 use crate::conditions::{Preconditions, Verdict};
@@ -94,7 +94,7 @@ pub(super) async fn get_object(
         .inspect(move |_| _ = &lease)
         .boxed();
     if let Some(url) = url.filter(|_| is_long) {
-        pieces = url.until_revoked(pieces, io::Error::other);
+        pieces = url.until_revoked(pieces, DOWNLOAD_OVERTIME, io::Error::other);
     }
     let body = StreamingBlob::wrap(SyncStream::new(pieces));
     Ok(answer.map_output(|output| GetObjectOutput { body: Some(body), ..output }))
@@ -148,7 +148,7 @@ pub(super) async fn get_object_attributes(
     let fields = dto::Checksum { checksum_type: Some(checksum.kind()), ..Default::default() };
     let checksum = crate::checksum::Checksum { parts: 0, ..checksum };
 
-    let detail = Detail::of(object.tag.as_ref());
+    let detail = Detail::of_object(&object);
     let (after, limit) = (input.part_number_marker.unwrap_or(0), page_size(input.max_parts)?);
     let parts = detail.part_sizes().zip(1..).filter(|(_, number)| *number > after);
     let mut parts = parts.map(|(size, number)| ObjectPart {
@@ -202,7 +202,7 @@ impl Reading {
     ) -> S3Result<S3Response<GetObjectOutput>> {
         let (range, size) = (self.select(object)?, object.size);
         let ops::Range { start, end } = range.clone().unwrap_or(0..size);
-        let parts = Detail::of(object.tag.as_ref()).parts as i32;
+        let parts = Detail::of_object(object).parts as i32;
         let is_whole = (start..end) == (0..size);
         // A part's own checksum is not kept, but its type is the object's.
         let checksum =
@@ -234,7 +234,8 @@ impl Reading {
     fn not_modified(&self, object: &ObjectInfo) -> S3Error {
         let (mut all, mut error) = (self.describe(object).0, s3_error!(NotModified));
         let kept = [CACHE_CONTROL, ETAG, EXPIRES, LAST_MODIFIED].into_iter();
-        error.set_headers(kept.filter_map(|name| all.remove(&name).map(|it| (name, it))).collect());
+        let kept = kept.filter_map(|name| all.remove(&name).map(|it| (name, it)));
+        error.set_headers(kept.chain(version_id::header(version_id::of(object))).collect());
         error
     }
 
@@ -276,7 +277,7 @@ fn native(range: dto::Range) -> Range {
 
 /// An object that was put whole has one part.
 fn part_range(object: &ObjectInfo, number: i32) -> S3Result<ops::Range<u64>> {
-    let detail = Detail::of(object.tag.as_ref());
+    let detail = Detail::of_object(object);
     if number < 1 {
         return Err(s3_error!(InvalidArgument, "Part numbers go from 1 to 10000."));
     }
@@ -289,8 +290,7 @@ fn part_range(object: &ObjectInfo, number: i32) -> S3Result<ops::Range<u64>> {
     }
     let before = number as usize - 1;
     let start = detail.part_sizes().take(before).fold(0, u64::saturating_add);
-    let unknown = || s3_error!(NotImplemented, "The parts' sizes varied too much to be kept.");
-    let size = detail.part_sizes().nth(before).ok_or_else(unknown)?;
+    let size = detail.part_sizes().nth(before).unwrap_or(0);
     Ok(start..start.saturating_add(size).min(object.size))
 }
 

@@ -13,7 +13,7 @@ use s3s::dto::{
     TimestampFormat,
 };
 use s3s::header::{X_AMZ_OBJECT_LOCK_MODE, X_AMZ_OBJECT_LOCK_RETAIN_UNTIL_DATE};
-use s3s::{S3Error, S3Request, S3Result, s3_error};
+use s3s::{S3Error, S3Request, S3Response, S3Result, s3_error};
 use time::OffsetDateTime;
 
 use super::caller::Caller;
@@ -30,24 +30,24 @@ pub(super) const MAX_RETENTION_MS: u64 = 100 * YEAR_MS;
 pub(super) async fn get_object_retention(
     caller: &Caller,
     request: S3Request<GetObjectRetentionInput>,
-) -> S3Result<GetObjectRetentionOutput> {
+) -> S3Result<S3Response<GetObjectRetentionOutput>> {
     let GetObjectRetentionInput { bucket, key, version_id, .. } = &request.input;
     expect_lock(caller, bucket).await?;
     let target = Target::find(caller, (bucket, key), version_id.as_deref()).await?;
-    let retain_until_date @ Some(_) = retained_until(&target.head(caller).await?) else {
+    let object = target.head(caller).await?;
+    let retain_until_date @ Some(_) = retained_until(&object) else {
         let message = "The version has no retention.".into();
         return Err(custom(StatusCode::NOT_FOUND, "NoSuchObjectLockConfiguration", message));
     };
     let mode = Some(Mode::from_static(Mode::COMPLIANCE));
-    Ok(GetObjectRetentionOutput {
-        retention: Some(ObjectLockRetention { mode, retain_until_date }),
-    })
+    let retention = Some(ObjectLockRetention { mode, retain_until_date });
+    Ok(target.answer(&object, GetObjectRetentionOutput { retention }))
 }
 
 pub(super) async fn put_object_retention(
     caller: &Caller,
     request: S3Request<PutObjectRetentionInput>,
-) -> S3Result<PutObjectRetentionOutput> {
+) -> S3Result<S3Response<PutObjectRetentionOutput>> {
     let PutObjectRetentionInput { bucket, key, version_id, retention, .. } = request.input;
     let ObjectLockRetention { mode, retain_until_date } = retention.unwrap_or_default();
     let retention =
@@ -63,7 +63,7 @@ pub(super) async fn put_object_retention(
         ..SetOptions::default()
     };
     let raised = caller.client.set(&bucket, &key, options).await;
-    target.explain(caller, raised).await.map(|_| Default::default())
+    target.explain(caller, raised).await.map(|it| target.answer(&it, Default::default()))
 }
 
 /// The retention that a write's headers ask for.

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use futures::{TryStreamExt, future};
 use http::header::{ALLOW, CONTENT_TYPE};
-use http::{HeaderMap, HeaderValue};
+use http::{HeaderMap, HeaderName, HeaderValue};
 use keelhaul_client::{Error, ErrorKind, ObjectInfo, VersionOptions};
 use s3s::header::{X_AMZ_DELETE_MARKER, X_AMZ_VERSION_ID};
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Error, S3Response, S3Result, s3_error};
 use tokio::time::timeout;
 
 use super::caller::Caller;
@@ -22,6 +22,10 @@ const MARKER_PATIENCE: Duration = Duration::from_secs(2);
 /// For a header, which S3 leaves out for a version that has no id.
 pub(super) fn of(object: &ObjectInfo) -> Option<String> {
     object.versioned.then(|| object.id().to_string())
+}
+
+pub(super) fn header(id: Option<String>) -> Option<(HeaderName, HeaderValue)> {
+    Some((X_AMZ_VERSION_ID, id?.try_into().ok()?))
 }
 
 pub(super) fn or_null(object: &ObjectInfo) -> String {
@@ -90,6 +94,11 @@ impl<'a> Target<'a> {
         of(object).or_else(|| self.id.map(|_| NULL.into()))
     }
 
+    /// An answer about what was found, whose `output` has no field for its id.
+    pub(super) fn answer<T>(self, object: &ObjectInfo, output: T) -> S3Response<T> {
+        S3Response::with_headers(output, header(self.shown(object)).into_iter().collect())
+    }
+
     /// Gives a request for this the error that S3 has for a missing version, or for a delete marker.
     pub(super) async fn explain<T>(self, caller: &Caller, result: Result<T, Error>) -> S3Result<T> {
         let error = match result {
@@ -132,7 +141,7 @@ fn no_such_version() -> S3Error {
 fn about_marker(mut error: S3Error, id: &str, mut headers: HeaderMap) -> S3Error {
     headers.insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
     headers.insert(X_AMZ_DELETE_MARKER, HeaderValue::from_static("true"));
-    headers.extend(HeaderValue::try_from(id).map(|id| (X_AMZ_VERSION_ID, id)));
+    headers.extend(header(Some(id.to_owned())));
     error.set_headers(headers);
     error
 }

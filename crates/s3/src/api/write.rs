@@ -93,6 +93,7 @@ pub(super) async fn put_object(
     let mut answer = S3Response::new(with_checksum!(output, checksum));
     if let Some(mut posted) = posted {
         answer.headers.extend(e_tag.to_http_header().map(|it| (ETAG, it)));
+        answer.headers.extend(version_id::header(version_id::of(&written)));
         posted.etag = e_tag.into_value();
         answer.extensions.insert(posted);
     }
@@ -171,9 +172,14 @@ fn apply_rules_of_prefix_urls(
     if headers::text(&request.headers, TAGGING).is_some() {
         return Err(s3_error!(AccessDenied, "The URL does not allow tags."));
     }
-    // ffmpeg names no type, and `curl --data-binary` names this one whatever it sends.
-    if ["", "application/x-www-form-urlencoded"].contains(&content_type.as_str()) {
-        *content_type = content_type_of(&request.input.key).unwrap_or_default().into();
+    // ffmpeg names no type, and curl and Shaka Packager name one of these whatever they send.
+    let own = content_type_of(&request.input.key);
+    match content_type.as_str() {
+        "" | "application/x-www-form-urlencoded" => *content_type = own.unwrap_or_default().into(),
+        label @ ("application/octet-stream" | "binary/octet-stream") => {
+            *content_type = own.unwrap_or(label).into();
+        }
+        _ => {}
     }
     Ok(())
 }

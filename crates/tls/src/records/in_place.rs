@@ -118,6 +118,9 @@ impl Layer for InPlace {
                 return Err(PeerMisbehaved::MessageInterleavedWithHandshakeMessage.into());
             }
             (APPLICATION_DATA, _) => plaintext.end += content.len(),
+            // Java sends this before `close_notify` (section 6.1).
+            (ALERT, &[_, alert])
+                if AlertDescription::from(alert) == AlertDescription::UserCanceled => {}
             (ALERT, &[_, alert]) => return Err(Error::AlertReceived(alert.into())),
             (ALERT, [_, ..]) => return Err(InvalidMessage::TrailingData("an alert").into()),
             _ => return Err(InvalidMessage::InvalidContentType.into()),

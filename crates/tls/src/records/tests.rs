@@ -250,3 +250,13 @@ fn p5_i_a_flood_of_records_with_no_data_is_refused() {
         assert!(send(kind, content).is_err(), "{layer:?}, {kind}");
     }
 }
+
+#[test]
+fn user_canceled_is_passed_over() {
+    for layer in LAYERS {
+        let (mut us, mut peer) = connected(layer, Side::Server);
+        let mut bytes = peer.forge(ALERT, &[1, UserCanceled.into()]);
+        bytes.extend(peer.forge(APPLICATION_DATA, b"hello"));
+        assert_eq!(open(&mut us, bytes).unwrap(), b"hello");
+    }
+}
