@@ -39,6 +39,8 @@ impl Builder {
     /// Each gateway's budget, such as `"64MiB"`. The program's memory is given besides.
     pub fn gateway_memory(self, budget: &str) -> Self {
         let size = budget.parse::<Size>().expect("a size").0 + machine::PROGRAM_MEMORY.0;
+        let least = machine::least_memory(keelhaul_node::Role::Gateway);
+        assert!(size >= least.0, "`generate` would raise a budget of {budget}");
         self.set(&format!("gateway.node.memory={size}B"))
     }
 

@@ -68,7 +68,7 @@ async fn small_operations_pass(gateway_budget: &str, connections: usize, slow_st
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_m_small_operations_pass_when_slow_streams_fill_the_gateway() {
-    small_operations_pass("16MiB", 24, 24 * 120).await;
+    small_operations_pass("32MiB", 48, 48 * 120).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
