@@ -24,6 +24,7 @@ mod timers;
 pub mod transport;
 mod upgrade;
 
+pub use client::audit_fence::Holders;
 pub use client::backup::{Backup, BackupError, Progress, Salvage};
 pub use client::buckets::{BucketName, Buckets};
 pub use client::collect::Collector;

@@ -431,7 +431,7 @@ impl OpenChunk {
 
 /// How many of a coded chunk's pieces must be synced: all but one, which leaves one to spare at
 /// least (P1.c).
-fn coded_quorum(scheme: Scheme) -> usize {
+pub(crate) fn coded_quorum(scheme: Scheme) -> usize {
     if Defect::NoSparePiece.is_planted() { scheme.data() } else { scheme.pieces() - 1 }
 }
 

@@ -129,11 +129,6 @@ impl Writer {
         &self.saved
     }
 
-    /// Whether a chunk is being sealed. This is true before any node has been asked to.
-    pub fn is_sealing(&self) -> bool {
-        self.sealing.is_some()
-    }
-
     /// How many blocks may be written now. It is 0 while storage is behind.
     pub fn room(&self) -> u32 {
         match self.coding.as_deref() {

@@ -18,10 +18,10 @@ use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::call::{Call, encode};
+use crate::commit::Saver;
 use crate::live::Listing;
 use crate::quotas::{self, Adding};
 use crate::timers::{CHECK_EVERY, SLOW_CLIENT};
-use crate::unnamed::Naming;
 
 /// The keeper expires a checkpoint that has not been written for some minutes, so a stalled upload
 /// writes its last one again this often. Longer saves writes to the catalog, and needs a longer
@@ -39,11 +39,9 @@ type Tried = Result<Recorded, Error>;
 pub(crate) struct Checkpoints<'a> {
     call: Call<'a>,
     write: &'a Write,
-    /// The longest durable prefix, when it should next be recorded, and whether it has yet to be.
-    latest: Option<Box<(Checkpoint, Instant, Option<Naming>)>>,
-    recording: Option<BoxFuture<'a, (Tried, Option<Naming>)>>,
-    /// A node may answer a seal and lose its disk before the other nodes have answered.
-    sealing: Option<Naming>,
+    /// The longest durable prefix, and when it should next be recorded.
+    latest: Option<Box<(Checkpoint, Instant)>>,
+    recording: Option<BoxFuture<'a, Tried>>,
     /// The client cannot let go of its bytes until a checkpoint covers this many.
     wanted: u64,
     /// The catalog has been asked whether this write is already decided.
@@ -69,7 +67,6 @@ impl<'a> Checkpoints<'a> {
             write,
             latest,
             recording,
-            sealing: None,
             wanted: 0,
             looked_up: false,
             reserve_at,
@@ -97,12 +94,12 @@ impl<'a> Checkpoints<'a> {
             unsaved,
             ..Live::default()
         };
-        let write = self.write;
-        let record = || write.checkpoint_with(checkpoint.clone(), Some(Box::new(live.clone())));
+        let (write, saver) = (self.write, Saver::of(self.call));
+        let record = || saver.checkpoint(write, checkpoint.clone(), Some(Box::new(live.clone())));
         if !self.call.work(record).await? {
             return Err(held_by_another());
         }
-        self.latest = Some(Box::new((checkpoint, Instant::now() + REFRESH_EVERY, None)));
+        self.latest = Some(Box::new((checkpoint, Instant::now() + REFRESH_EVERY)));
         (self.listing, self.looked_up) =
             (Some(Box::new(Listing::new(self.call, put, live)?)), true);
         Ok(())
@@ -119,8 +116,8 @@ impl<'a> Checkpoints<'a> {
             let mut live = Box::new(listing.live);
             (live.interruption, live.revision) = (Some(interruption), live.revision + 1);
             // Failing this, they wait until the checkpoint expires.
-            let write = self.write;
-            _ = self.call.work(|| write.checkpoint_with(latest.0.clone(), Some(live))).await;
+            let (write, saver) = (self.write, Saver::of(self.call));
+            _ = self.call.work(|| saver.checkpoint(write, latest.0.clone(), Some(live))).await;
         }
     }
 
@@ -143,9 +140,7 @@ impl<'a> Checkpoints<'a> {
         if saved.sum.size > known && can_go_on {
             let layout = saved.layout.clone();
             let checkpoint = Checkpoint { sum: saved.sum, salt: position.salt, layout };
-            let earlier = self.latest.take().and_then(|latest| latest.2).or(self.sealing.take());
-            let naming = earlier.unwrap_or_else(|| self.call.gateway.unnamed.begin());
-            self.latest = Some(Box::new((checkpoint, Instant::now(), Some(naming))));
+            self.latest = Some(Box::new((checkpoint, Instant::now())));
         }
         if let Some((Listing { live, .. }, latest)) =
             self.listing.as_deref_mut().zip(self.latest.as_mut())
@@ -154,10 +149,6 @@ impl<'a> Checkpoints<'a> {
             (live.unsaved, live.revision) = (writer.unsaved().to_vec(), live.revision + 1);
             latest.1 = Instant::now();
         }
-        let sealing = self.sealing.take();
-        self.sealing = writer
-            .is_sealing()
-            .then(|| sealing.unwrap_or_else(|| self.call.gateway.unnamed.begin()));
         // The upload may have to go on through another gateway, and would else send all this again.
         if !self.has_drained && position.offset > 0 && self.call.gateway.shutdown.is_cancelled() {
             (self.has_drained, self.wanted) = (true, self.wanted.max(position.offset));
@@ -181,7 +172,7 @@ impl<'a> Checkpoints<'a> {
                 self.latest.iter_mut().for_each(|latest| latest.1 = Instant::now());
             }
         }
-        let Some((latest, due, naming)) = self.latest.as_deref_mut() else {
+        let Some((latest, due)) = self.latest.as_deref_mut() else {
             return Box::pin(self.reserve()).await;
         };
         let recording = match &mut self.recording {
@@ -192,18 +183,17 @@ impl<'a> Checkpoints<'a> {
                 *due = Instant::now() + REFRESH_EVERY;
                 let live = self.listing.as_deref_mut().map(Listing::for_checkpoint);
                 let recording =
-                    record(self.write, latest.clone(), live, !self.looked_up, self.is_copy);
+                    record(Saver::of(self.call), self.write, latest.clone(), live, !self.looked_up, self.is_copy);
                 let recording = self
                     .call
                     .0
                     .gateway
                     .left_out
                     .unless_found(self.call.session.stays, Box::pin(recording));
-                let naming = naming.take();
-                idle.insert(Box::pin(recording.inspect(|_| drop(charge)).map(|it| (it, naming))))
+                idle.insert(Box::pin(recording.inspect(|_| drop(charge))))
             }
         };
-        let (result, covered) = recording.await;
+        let result = recording.await;
         self.recording = None;
         let result = result?;
         self.looked_up |= result.is_ok();
@@ -222,7 +212,6 @@ impl<'a> Checkpoints<'a> {
                 }
                 tracing::debug!(%error, "could not record a checkpoint");
                 *due = Instant::now() + CHECK_EVERY;
-                *naming = covered.or(naming.take());
             }
         }
         // Afterwards, so that what has been stored counts, and the upload can be resumed from it.
@@ -231,7 +220,7 @@ impl<'a> Checkpoints<'a> {
 
     /// When something is next to be recorded.
     fn due(&self) -> Option<Instant> {
-        self.latest.as_deref().map(|(_, due, _)| *due).or(self.reserve_at)
+        self.latest.as_deref().map(|(_, due)| *due).or(self.reserve_at)
     }
 
     /// Pays for the extents of the chunk that is being sealed and of the open one, before they exist.
@@ -286,6 +275,7 @@ pub(crate) async fn pay_for_first_layout(call: Call<'_>, writer: &mut Writer) ->
 /// Returns the checkpoint's sum, or `None` if another attempt holds the checkpoint or has
 /// committed. With `look_up`, a write that is bound to fail does so now, and not a terabyte later.
 async fn record(
+    saver: Saver<'_>,
     write: &Write,
     checkpoint: Checkpoint,
     live: Option<Box<Live>>,
@@ -297,13 +287,13 @@ async fn record(
     }
     let sum = checkpoint.sum;
     let again = is_copy.then(|| checkpoint.clone());
-    let mut is_held = write.checkpoint_with(checkpoint, live).await?;
+    let mut is_held = saver.checkpoint(write, checkpoint, live).await?;
     // A copy cannot resume, and only a holder's bytes are counted. Of two that go on, the leader stays.
     if let Some(checkpoint) = again.filter(|_| !is_held)
         && write.checkpoint_size().await?.is_some_and(|size| size < sum.size)
     {
         write.start_over().await?;
-        is_held = write.checkpoint(checkpoint).await?;
+        is_held = saver.checkpoint(write, checkpoint, None).await?;
     }
     Ok(is_held.then_some(sum))
 }

@@ -16,9 +16,9 @@ use tokio::time::Instant;
 
 use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::Checkpoints;
+use crate::commit::Saver;
 use crate::quotas::{self, Adding};
 use crate::renewal::Reading;
-use crate::unnamed::Naming;
 use crate::validate;
 
 /// How often a copy that advances tells its client, whose timeout may be short (O-44).
@@ -80,22 +80,15 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
             quotas::check_write(call, &write, Adding::Object)?;
             let sum = BodySum { size: info.size, checksum: info.checksum };
             let reading = Reading::of(source_bucket, name, &info);
-            let (layout, naming) = tokio::select! {
+            let layout = tokio::select! {
                 biased;
                 rewritten = rewrite(call, &write, id, layout, sum) => rewritten?,
                 error = reading.keep(call) => return Err(error),
             };
-            call.gateway.contact.check().await?;
             let copied_from = if info.versioned { info.id() } else { 0 };
             let (metadata, tag) = (copy.metadata.or(info.metadata), copy.tag.or(info.tag));
-            // An attempt that has been overtaken never commits, and may wait for a client.
-            let mut naming = Some(naming);
-            let may_wait = move || {
-                drop(naming.take());
-                true
-            };
             let body = Body { sum, layout, metadata, tag, copied_from };
-            write.commit_unless_overtaken(body, may_wait).await?
+            Saver::of(call).check(body).await?.commit(&write, || true).await?
         }
     };
     Ok(encode(&write.describe(written)))
@@ -139,7 +132,7 @@ async fn rewrite(
     id: UploadId,
     source: Layout,
     sum: BodySum,
-) -> Result<(Layout, Naming), Error> {
+) -> Result<Layout, Error> {
     let context = RequestContext { priority: Priority::of_size(sum.size), ..*call.context };
     let (storage, salt) = (&call.storage(context), rand::random());
     let mut reader = Reader::new(storage, source, 0..sum.size, call.stream.account()).await?;
@@ -171,8 +164,7 @@ async fn rewrite(
             writer.write(blocks)?;
         }
     }
-    let naming = call.gateway.unnamed.begin();
-    Ok((tokio::join!(writer.finish(last, sum), checkpoints.settle()).0?, naming))
+    tokio::join!(writer.finish(last, sum), checkpoints.settle()).0
 }
 
 /// Takes as many blocks as `writer` has room for, and keeps it and `checkpoints` going meanwhile.

@@ -16,6 +16,7 @@ mod call;
 mod callers;
 mod checkpoints;
 mod clock;
+mod commit;
 mod config;
 mod connections;
 mod contact;
@@ -53,7 +54,6 @@ mod settings;
 mod state;
 mod target;
 mod timers;
-mod unnamed;
 mod validate;
 mod versions;
 pub mod view;
@@ -133,7 +133,6 @@ pub async fn run_with(
     };
     check_cluster(node.cluster_id(), &maps.borrow().cluster_id)?;
 
-    catalog.write_as_gateway(node.name());
     let budget = node.budget().clone();
     let access = Access::new(verifier, &maps.borrow(), &budget);
     let memory = OwnMemory::set_aside(&budget, config.cache)
@@ -152,7 +151,6 @@ pub async fn run_with(
         contact: Contact::new(),
         prober: Prober::default(),
         left_out: Default::default(),
-        unnamed: Default::default(),
         relays: Default::default(),
         spare_reads: tokio::sync::Semaphore::new(follow::SPARE_READS),
         welcomes: Welcomes::default(),
@@ -224,7 +222,7 @@ async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.expire_cache() => {}
         () = gateway.left_out.inquire(&gateway.catalog, &gateway.node, &gateway.memory) => {}
-        () = gateway.prober.run(&gateway.catalog, &gateway.storage, &gateway.unnamed) => {}
+        () = gateway.prober.run(&gateway.catalog, &gateway.storage) => {}
         () = gateway.welcomes.watch(gateway) => {}
         () = gateway.refresh_map_when_doubted() => {}
     }

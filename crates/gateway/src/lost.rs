@@ -2,24 +2,10 @@
 
 use keelhaul_catalog::{MultipartName, Resume, Write};
 use keelhaul_model::Error;
-use keelhaul_model::chunk::Layout;
 use keelhaul_model::object::PartPage;
 
 use crate::call::Call;
-
-/// Asks the storage nodes.
-async fn has_holes(call: Call<'_>, layout: &Layout) -> bool {
-    let (storage, account) = (call.storage(*call.context), call.stream.account());
-    let ask = || Box::pin(storage.has_lost_any(&layout.extents, account));
-    // The chunks may only have moved.
-    ask().await && Box::pin(call.gateway.catalog.refresh_map()).await.is_ok() && ask().await
-}
-
-/// The same for what every write does. It asks only while the audit knows of some loss.
-pub(crate) async fn has_known_holes(call: Call<'_>, layout: &Layout) -> bool {
-    let is_any_lost = call.gateway.maps.borrow().keeper.lost_chunks > 0;
-    is_any_lost && Box::pin(has_holes(call, layout)).await
-}
+use crate::commit::Saver;
 
 /// `None` if the checkpoint, which `write` now holds, has lost bytes.
 pub(crate) async fn resume_unless_lost(
@@ -27,7 +13,7 @@ pub(crate) async fn resume_unless_lost(
     write: &Write,
 ) -> Result<Option<Resume>, Error> {
     Ok(match write.resume().await? {
-        Resume::From(checkpoint) if has_holes(call, &checkpoint.layout).await => None,
+        Resume::From(checkpoint) if Saver::of(call).has_holes(&checkpoint.layout).await => None,
         resume => Some(resume),
     })
 }
@@ -43,7 +29,7 @@ pub(crate) async fn list_parts(
     let (mut page, layouts) =
         call.catalog().multiparts().list_parts_and_layouts(upload, after, limit).await?;
     for (part, layout) in page.parts.iter_mut().zip(layouts) {
-        if has_known_holes(call, &layout).await {
+        if Saver::of(call).has_known_holes(&layout).await {
             part.checksum = 0;
         }
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use keelhaul_catalog::{MultipartName, Write, WriteRequest};
+use keelhaul_catalog::{Body, MultipartName, Write, WriteRequest};
 use keelhaul_chunks::{Joiner, Upload};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::UploadId;
@@ -19,6 +19,7 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 
 use crate::call::{Answer, Call, encode};
+use crate::commit::Saver;
 use crate::memory::WORK_BYTES;
 use crate::quotas::{self, Adding};
 use crate::{body, lost, validate};
@@ -158,7 +159,6 @@ async fn join(
     let wanted = PartSet(complete.parts.clone());
     let (memory, most) = memory_for_parts(call, MAX_LIST_PARTS);
     let mut assembly = call.catalog().multiparts().assemble(upload).await?;
-    let _naming = call.gateway.unnamed.begin();
     let manifests = Upload { id, owner: write.owner(), salt: 0 };
     let mut joiner = Joiner::new(&call.storage(*call.context), manifests);
     let (mut sum, mut missing) = (BodySum::default(), wanted.count());
@@ -173,7 +173,7 @@ async fn join(
         for part in parts.into_iter().filter(|part| wanted.contains(part.info.number)) {
             sum = sum.then(BodySum { size: part.info.size, checksum: part.info.checksum });
             missing -= 1;
-            if lost::has_known_holes(call, &part.layout).await {
+            if Saver::of(call).has_known_holes(&part.layout).await {
                 let reason = format!("storage has lost part {}; send it again", part.info.number);
                 return Err(Error::new(ErrorKind::PartMismatch, reason));
             }
@@ -189,8 +189,9 @@ async fn join(
     if let Some(metadata) = &complete.metadata {
         assembly.replace_metadata(metadata.clone());
     }
-    let layout = joiner.finish().await?;
-    match write.complete(assembly, wanted, (sum, layout), complete.tag.clone()).await {
+    let (layout, tag) = (joiner.finish().await?, complete.tag.clone());
+    let body = Saver::of(call).check(Body { sum, layout, tag, ..Body::default() }).await?;
+    match body.completing(assembly, wanted).commit(write, || true).await {
         // The client chose the version, so unlike a copy's retry, a completion's cannot do better.
         Err(keelhaul_catalog::Error::SourceChanged) => Err(ErrorKind::SourceChanged.into()),
         written => Ok(written?),

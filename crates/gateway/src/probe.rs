@@ -16,7 +16,6 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
 use crate::timers::PEER_TIMEOUT;
-use crate::unnamed::UnnamedChunks;
 
 /// The rest after a probe, for each thing that it tried, so that keepers that keep asking cause
 /// only 500 connections or reads a second.
@@ -48,7 +47,6 @@ impl Prober {
         &self,
         catalog: &Catalog,
         storage: &StorageClient,
-        unnamed: &UnnamedChunks,
     ) {
         loop {
             self.asked.notified().await;
@@ -56,18 +54,16 @@ impl Prober {
             // The keeper may be asking about a node that has only just been added.
             let _ = timeout(PEER_TIMEOUT / 3, catalog.refresh_map()).await;
             let map = catalog.map().await;
-            let (shards, storage_nodes, members, naming_since) = tokio::join!(
+            let (shards, storage_nodes, members) = tokio::join!(
                 unreached_shards(catalog, &map),
                 unreached_nodes(storage, &map),
                 unreached_members(&map),
-                unnamed.await_named(probe),
             );
             self.latest.send_replace(Unreached {
                 probe,
                 shards,
                 storage_nodes,
                 members,
-                naming_since,
                 start_obstacle: keelhaul_node::next_start::obstacle(),
             });
             let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();

@@ -21,12 +21,12 @@ use tokio::time::timeout;
 
 use crate::call::{Answer, Call, encode, gone};
 use crate::checkpoints::{self, Checkpoints};
+use crate::commit::{Checked, Saver};
 use crate::cpu_queue::Step;
 use crate::live::{self, Previews};
 use crate::memory::WORK_BYTES;
 use crate::quotas::{self, Adding};
 use crate::timers::PEER_TIMEOUT;
-use crate::unnamed::Naming;
 use crate::{lost, validate};
 
 /// How long a body's last blocks wait for the end mark, so that they can travel with the seal.
@@ -70,26 +70,18 @@ pub(crate) fn put(call: Call<'_>, mut put: Box<Put>) -> impl Future<Output = Ans
             driving(&mut writer, checkpoints.beside(call.charge_work())).await
         };
         Box::pin(async {
-            let naming = call.gateway.unnamed.begin();
             let stored = async {
                 let (work, (sum, tag)) = (work?, end_mark(call, intake.declared)?);
                 let metadata = metadata.as_deref().map(Metadata::decode).transpose();
                 let metadata = metadata.map_err(validate::undecodable)?;
                 let (layout, ()) =
                     tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
-                let layout = layout?;
-                call.gateway.contact.check().await?;
-                if lost::has_known_holes(call, &layout).await {
-                    return Err(Error::new(
-                        ErrorKind::Unavailable,
-                        "storage has lost part of the body",
-                    ));
-                }
-                Ok((work, Body { sum, layout, metadata, tag, copied_from: 0 }))
+                let body = Body { sum, layout: layout?, metadata, tag, copied_from: 0 };
+                Ok((work, Saver::of(call).check(body).await?))
             };
             let stored = stored.await;
             let answer = match stored {
-                Ok((work, body)) => commit(call, &write, body, (work, naming)).await,
+                Ok((work, body)) => commit(call, &write, body, work).await,
                 Err(error) => Err(unless_decided(&write, error).await),
             };
             if let Some(error) = answer.as_ref().err().filter(|_| checkpoints.is_live()) {
@@ -119,10 +111,10 @@ async fn is_slow(call: Call<'_>, put: &Put) -> bool {
 
 /// Commits in `work`, the memory that all tenants share for waiting on other nodes. If a later
 /// attempt has taken over, the wait is for a client, and the tenant must pay for it instead.
-async fn commit(call: Call<'_>, write: &Write, body: Body, work: (Charge, Naming)) -> Answer {
+async fn commit(call: Call<'_>, write: &Write, body: Checked<'_>, work: Charge) -> Answer {
     let mut work = Some(work);
     let may_wait = move || call.try_hold(WORK_BYTES).then(|| drop(work.take())).is_some();
-    Ok(encode(&write.describe(write.commit_unless_overtaken(body, may_wait).await?)))
+    Ok(encode(&write.describe(body.commit(write, may_wait).await?)))
 }
 
 /// What to answer when a body could not be stored. A repeat needs no room: the client resumes, and
@@ -260,8 +252,8 @@ async fn replay(call: Call<'_>, put: Put, write: Write, committed: BodySum) -> A
     if body.sum != committed {
         return Err(Error::new(ErrorKind::KeyReused, "the body differs from the one committed"));
     }
-    let work = (call.charge_work().await, call.gateway.unnamed.begin());
-    Box::pin(commit(call, &write, body, work)).await
+    let work = call.charge_work().await;
+    Box::pin(async { commit(call, &write, Saver::of(call).check(body).await?, work).await }).await
 }
 
 fn send_start(call: Call<'_>, saved: BodySum, salt: u64) {

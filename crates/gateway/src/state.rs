@@ -24,7 +24,6 @@ use crate::pins::Pins;
 use crate::probe::Prober;
 use crate::reach::Reachability;
 use crate::relay::Relays;
-use crate::unnamed::UnnamedChunks;
 
 pub(crate) struct Gateway {
     pub(crate) node: Node,
@@ -34,7 +33,6 @@ pub(crate) struct Gateway {
     pub(crate) contact: Contact,
     pub(crate) prober: Prober,
     pub(crate) left_out: LeftOut,
-    pub(crate) unnamed: UnnamedChunks,
     pub(crate) welcomes: Welcomes,
     pub(crate) memory: OwnMemory,
     pub(crate) next_report: NextReport,

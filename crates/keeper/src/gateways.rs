@@ -1,7 +1,6 @@
 //! Asks the gateways what they cannot reach. That the keeper reaches a node does not show that
 //! clients can use it.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -22,40 +21,6 @@ pub(crate) type Answers = Vec<Result<Unreached, String>>;
 
 pub(crate) async fn ask_all(keeper: &Keeper, map: &ClusterMap) -> Answers {
     join_all(map.gateways.iter().map(|gateway| ask(keeper, gateway))).await
-}
-
-/// A wait for the catalog to name the chunks that gateways had sealed when they were first asked. A
-/// busy gateway always has later ones.
-#[derive(Default)]
-pub(crate) struct NamingWait {
-    /// The probe with which each first answered.
-    first_probes: HashMap<String, u64>,
-}
-
-impl NamingWait {
-    /// The names of those gateways `among` the map's that are still to be waited for.
-    pub(crate) async fn remaining(
-        &mut self,
-        keeper: &Keeper,
-        map: &ClusterMap,
-        among: impl Fn(&String) -> bool,
-    ) -> Vec<String> {
-        let asked = Vec::from_iter(map.gateways.iter().filter(|it| among(&it.name)));
-        let answers = join_all(Vec::from_iter(asked.iter().map(|it| ask(keeper, it)))).await;
-        let mut remaining = Vec::new();
-        for (Gateway { name, .. }, answer) in asked.into_iter().zip(answers) {
-            let has_ended =
-                answer.is_ok_and(|Unreached { probe, naming_since, shards, .. }| {
-                    let first = self.first_probes.entry(name.clone()).or_insert(probe);
-                    // A gateway that restarts counts from 1 again.
-                    *first = probe.min(*first);
-                    // A commit that it has given up on may still be on its way to a shard.
-                    shards.is_empty() && naming_since.is_none_or(|since| since > *first)
-                });
-            remaining.extend((!has_ended).then(|| name.clone()));
-        }
-        remaining
-    }
 }
 
 /// Whether `holds` is true of most gateways that are in touch with the cluster. So one gateway's own

@@ -299,11 +299,6 @@ pub(crate) fn changes_under_way(map: &ClusterMap, groups_are_due: bool) -> Vec<S
     let draining = |node: &&StorageNode| node.leaving || needed.contains(&node.id);
     changes
         .extend(map.storage_nodes.iter().filter(draining).map(|it| format!("{} drains", it.name)));
-    if !needed.is_empty() && may_hide_a_chunk(map) {
-        changes.extend(map.keeper.unaudited_gateways.iter().map(|name| {
-            format!("{name} is to end its uploads or be removed, since nodes that are down may have them")
-        }));
-    }
     for node in &map.storage_nodes {
         if let Some(Site { address, .. }) = &node.next_site {
             changes.push(format!("{} is to answer at {address}, with its disk", node.name));

@@ -1,4 +1,4 @@
-//! An upload that the audit cannot wait for does not commit chunks that were lost before it (P1.h).
+//! An upload does not commit chunks that were lost before an audit (P1.h).
 
 use std::fs;
 

@@ -1,17 +1,13 @@
-//! Stops a write from naming chunks that were lost before an audit which did not wait for it (P1.h).
+//! Stops a write from naming chunks that were lost where no audit would see it (P1.h).
 //!
-//! After disks may have been lost, the audit asks the roster's gateways for the commits and checkpoints
-//! that they have under way, and waits for those. It cannot wait for a gateway that the roster does not
-//! list, or for an attempt that makes no checkpoints. So it raises a fence in each range before it scans.
-//! Such a write has then either been applied, and is scanned, or is refused.
-//!
-//! Nor can it wait for a command that is still on its way when its gateway dies or gives up. So the fence
-//! turns back each earlier attempt once, and only a gateway that still waits for the answer can go on.
+//! The audit finds a lost chunk by the record that names it. So after disks may have been lost, it raises
+//! a fence in each range before it scans. A commit or a checkpoint of an earlier attempt has then either
+//! been applied, and is scanned, or is turned back. It is sent again only if the storage nodes show that
+//! they still have the chunks which it would be the first to name.
 
-use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
-
+use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use keelhaul_model::chunk::{Extent, Layout, UploadId};
 use keelhaul_model::cluster::ClusterMap;
 use parking_lot::Mutex;
 
@@ -19,7 +15,6 @@ use super::router::Router;
 use crate::Result;
 use crate::format::commands::{Action, Claim, SetAuditFence};
 use crate::format::guard::{AuditFence, Guard};
-use crate::map::Maps;
 use crate::map::routes::Range;
 use crate::transport::Proof;
 
@@ -34,7 +29,7 @@ pub(super) async fn raise(router: &Router, map: &ClusterMap) -> Result<()> {
     commands.buffer_unordered(PARALLEL_RANGES).try_collect().await
 }
 
-/// Replaces each fence whose map the root shard has lost. It might refuse every write for ever.
+/// Replaces each fence whose map the root shard has lost. No earlier epoch could take its place.
 pub(super) async fn mend(router: &Router, map: &ClusterMap) -> Result<()> {
     let ranges = router.maps.routes(&mut router.retry()).await?.ranges.clone();
     let checks = stream::iter(ranges).map(|range| async move {
@@ -57,57 +52,83 @@ async fn set(
     map: &ClusterMap,
     lost: Option<AuditFence>,
 ) -> Result<()> {
-    let fence = AuditFence { epoch: map.epoch.0, roster_revision: map.roster_revision };
+    let fence = AuditFence { epoch: map.epoch.0 };
     let set = Action::SetAuditFence(SetAuditFence { fence, lost });
     // The audit is needed most while storage nodes are down.
     router.execute_in(&range.with(Proof::None), set).await?.is_done().map(drop)
+}
+
+/// The storage nodes, as a write that has met the audit's fence asks them.
+pub trait Holders: Sync {
+    /// Whether each of `extents` that `is_new` is on a write quorum just now. So must be the new ones
+    /// that the new manifests list.
+    fn have<'a>(
+        &'a self,
+        extents: &'a [Extent],
+        is_new: &'a (dyn Fn(&Extent) -> bool + Sync),
+    ) -> BoxFuture<'a, bool>;
+}
+
+/// For a writer that cannot ask. It does not get past the fence.
+pub(super) struct Unasked;
+
+impl Holders for Unasked {
+    fn have<'a>(
+        &'a self,
+        _: &'a [Extent],
+        _: &'a (dyn Fn(&Extent) -> bool + Sync),
+    ) -> BoxFuture<'a, bool> {
+        Box::pin(std::future::ready(false))
+    }
 }
 
 /// What one attempt can claim for its chunks.
 #[derive(Debug)]
 pub(super) struct Claims {
     first_epoch: u64,
-    was_listed: bool,
-    /// The claim for chunks that the catalog has been sent, and is not known to have recorded. A later
-    /// roster does not improve it, since the gateway may have been left out of one in between.
-    pending: Mutex<Option<Box<Claim>>>,
-    met_fence: AtomicU64,
+    /// The sequence numbers of its own chunks in the layout of its last checkpoint.
+    recorded: Mutex<Box<[u32]>>,
 }
 
 impl Claims {
     /// For an attempt that has no chunk yet.
-    pub(super) fn new(maps: &Maps) -> Self {
-        let map = maps.known();
-        let was_listed = maps.gateway.get().is_some_and(|name| is_listed(name, &map));
-        let (pending, met_fence) = Default::default();
-        Self { first_epoch: map.epoch.0, was_listed, pending, met_fence }
+    pub(super) fn new(map: &ClusterMap) -> Self {
+        Self { first_epoch: map.epoch.0, recorded: Mutex::default() }
     }
 
-    /// For a checkpoint or a commit that is about to be sent.
-    pub(super) fn next(&self, maps: &Maps) -> Option<Claim> {
-        let (name, map) = (maps.gateway.get()?, maps.known());
-        let awaited_under =
-            (self.was_listed && is_listed(name, &map)).then_some(map.roster_revision);
-        let claim = Claim { first_epoch: self.first_epoch, awaited_under, met_fence: None };
-        let met_fence = Some(self.met_fence.load(Relaxed));
-        Some(Claim { met_fence, ..**self.pending.lock().get_or_insert_with(|| Box::new(claim)) })
-    }
-
-    /// Takes note that the fence of this `epoch` has turned a step back.
-    pub(super) fn meet_fence(&self, epoch: u64) {
-        self.met_fence.store(epoch, Relaxed);
-    }
-
-    /// Takes note of the answer to a checkpoint. If it was not recorded, nothing names its chunks until
-    /// the client ends the upload, and no audit waits for a client.
-    pub(super) fn settle(&self, is_recorded: bool) {
-        let unawaited = Claim { first_epoch: self.first_epoch, ..Claim::default() };
-        *self.pending.lock() = (!is_recorded).then(|| Box::new(unawaited));
+    /// Takes note that a record names all of `layout`.
+    pub(super) fn record(&self, upload: Option<UploadId>, layout: &Layout) {
+        *self.recorded.lock() = layout.extents.iter().filter_map(|it| own(upload, it)).collect();
     }
 }
 
-/// Whether an audit under `map` asks the gateway. Of several with one name, none can tell that it does.
-fn is_listed(name: &str, map: &ClusterMap) -> bool {
-    map.gateways.iter().any(|it| it.name == name)
-        && map.former_gateways.iter().all(|it| it.name != name)
+/// The extent's sequence number, if `upload` wrote it. Any other came from a checkpoint or a part.
+fn own(upload: Option<UploadId>, extent: &Extent) -> Option<u32> {
+    extent.chunk?.id.filter(|id| id.upload == upload).map(|id| id.sequence)
+}
+
+/// The chunks of one commit or checkpoint.
+#[derive(Clone, Copy)]
+pub(super) struct Naming<'a> {
+    pub(super) claims: &'a Claims,
+    pub(super) upload: Option<UploadId>,
+    pub(super) layout: &'a Layout,
+    pub(super) holders: &'a dyn Holders,
+}
+
+impl Naming<'_> {
+    /// There is none if records name all the chunks already.
+    pub(super) fn claim(self, met_fence: u64) -> Option<Claim> {
+        let claim = Claim { first_epoch: self.claims.first_epoch, met_fence };
+        self.layout.extents.iter().any(|it| self.is_new(it)).then_some(claim)
+    }
+
+    /// Whether it may pass the fence that has just turned it back.
+    pub(super) async fn is_sound(self) -> bool {
+        self.holders.have(&self.layout.extents, &|extent| self.is_new(extent)).await
+    }
+
+    fn is_new(self, extent: &Extent) -> bool {
+        own(self.upload, extent).is_some_and(|it| !self.claims.recorded.lock().contains(&it))
+    }
 }

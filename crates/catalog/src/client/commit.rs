@@ -8,10 +8,11 @@ use std::time::Duration;
 use keelhaul_model::limits::SECOND_QUESTION;
 use tokio::time::{Instant, sleep};
 
-use super::audit_fence::Claims;
+use super::audit_fence::Naming;
 use super::buckets::{Buckets, Known};
 use super::router::{Destination, MoveWait, Router};
 use crate::format::commands::Action;
+use crate::format::guard::Claim;
 use crate::format::keys::NamePosition;
 use crate::format::records::Receipt;
 use crate::format::replies::Reply;
@@ -24,8 +25,8 @@ pub(super) struct Commit<'a, 'p> {
     bucket: &'a Known,
     position: &'a NamePosition,
     key: &'a WriteKey,
-    /// There are some if the command may name chunks.
-    pub(super) claims: Option<&'a Claims>,
+    /// There is one if the command names chunks.
+    pub(super) naming: Option<Naming<'a>>,
     /// There is some at the commit point of an upload.
     pub(super) patience: Option<Patience<'p>>,
 }
@@ -68,13 +69,13 @@ impl<'a> Commit<'a, '_> {
         position: &'a NamePosition,
         key: &'a WriteKey,
     ) -> Self {
-        Self { buckets, bucket, position, key, claims: None, patience: None }
+        Self { buckets, bucket, position, key, naming: None, patience: None }
     }
 
     /// `action` makes the command afresh for each attempt.
     pub(super) async fn run(
         mut self,
-        action: impl Fn() -> Action,
+        action: impl Fn(Option<Claim>) -> Action,
         retry: &mut Retry,
     ) -> Result<Reply> {
         let mut course = Course {
@@ -83,17 +84,23 @@ impl<'a> Commit<'a, '_> {
             ..Course::default()
         };
         let (place, mut wait) = (Destination::At(self.position.as_bytes()), MoveWait::default());
-        let mut failure = None;
+        let (mut failure, mut met_fence) = (None, 0);
         loop {
             let outcome = match failure.take() {
                 Some(error) => Err(error),
-                None => self.buckets.router.try_execute(place, action(), &mut wait, retry).await,
+                None => {
+                    let action = action(self.naming.and_then(|it| it.claim(met_fence)));
+                    self.buckets.router.try_execute(place, action, &mut wait, retry).await
+                }
             };
             let is_nearly_due = Instant::now() + 2 * SUSPECT_AFTER >= retry.deadline;
             match course.decide(outcome, is_nearly_due) {
                 Next::End(result) => return result.map_err(|error| retry.failure(error)),
                 Next::Resend => {}
-                Next::MeetFence(epoch) => self.claims.iter().for_each(|it| it.meet_fence(epoch)),
+                Next::MeetFence(epoch) => match self.naming {
+                    Some(naming) if Box::pin(naming.is_sound()).await => met_fence = epoch,
+                    _ => failure = Some(Error::Superseded),
+                },
                 Next::SettleClosure => {
                     let settle = self.buckets.is_gone(self.bucket, self.position, self.key, retry);
                     match Box::pin(settle).await {
@@ -176,7 +183,7 @@ enum Next {
     End(Result<Reply>),
     /// The attempt got no answer, and has paused already.
     Resend,
-    /// Resend, and name the audit's fence of this epoch.
+    /// Look for the chunks on the storage nodes, and resend past the audit's fence of this epoch.
     MeetFence(u64),
     /// Finish the delete that has closed the bucket, or lift the closure, and resend.
     SettleClosure,

@@ -3,7 +3,7 @@
 //! [`Catalog`] hands out a small handle for each kind of work. They all reach the shards through
 //! the [`Router`], which follows the cluster map and retries.
 
-mod audit_fence;
+pub(crate) mod audit_fence;
 pub(crate) mod backup;
 pub(crate) mod buckets;
 pub(crate) mod collect;
@@ -97,14 +97,8 @@ impl Catalog {
         revocation::fence(&self.router.maps, deadline).await
     }
 
-    /// Says that this process is the gateway called `name`, so that its writes are subject to
-    /// [the audit's fence](Self::raise_audit_fence). Only the first call counts.
-    pub fn write_as_gateway(&self, name: &str) {
-        self.router.maps.gateway.get_or_init(|| name.to_owned());
-    }
-
-    /// Makes every range refuse the chunks of attempts that began under a map before `map`, except
-    /// those for which the gateways of `map` answer when they are probed.
+    /// Makes every range turn back the new chunks of attempts that began under a map before `map`, until
+    /// their [holders](crate::Holders) have been asked for them.
     pub async fn raise_audit_fence(&self, map: &ClusterMap) -> Result<()> {
         audit_fence::raise(&self.router, map).await
     }

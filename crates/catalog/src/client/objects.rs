@@ -164,7 +164,7 @@ impl Objects<'_> {
         let (bucket, position) = buckets.locate_write(bucket, name, &intent.key, retry).await?;
         buckets.router.admit(Work::Command, &position, retry).await?;
         (intent.position, intent.has_feed) = (position, bucket.has_feed);
-        let action = || {
+        let action = |_| {
             Action::Write(commands::Write {
                 intent: intent.clone(),
                 step: Some(step()),

@@ -10,7 +10,7 @@ use keelhaul_model::object::{Edit, Metadata, ObjectInfo, Tag, Written};
 use keelhaul_model::{PartSet, now_ms};
 use prost::Message;
 
-use super::audit_fence::Claims;
+use super::audit_fence::{Claims, Holders, Naming, Unasked};
 use super::buckets::Known;
 use super::commit::{Commit, Patience};
 use super::request::request_digest;
@@ -132,7 +132,7 @@ impl Write {
             }
             .encode_to_vec()
             .into(),
-            claims: Claims::new(&catalog.router.maps),
+            claims: Claims::new(&catalog.router.maps.known()),
             same_body,
             in_doubt: AtomicBool::default(),
             result: OnceLock::new(),
@@ -153,7 +153,7 @@ impl Write {
             catalog: catalog.clone(),
             bucket: bucket.clone(),
             intent: Intent { based_on: version, ..self.intent() }.encode_to_vec().into(),
-            claims: Claims::new(&catalog.router.maps),
+            claims: Claims::new(&catalog.router.maps.known()),
             same_body: *same_body,
             in_doubt: in_doubt.load(Ordering::Relaxed).into(),
             result: result.clone(),
@@ -234,21 +234,20 @@ impl Write {
     ///
     /// Repeating a checkpoint renews its stamp, which tells the keeper that the upload is alive.
     pub async fn checkpoint(&self, checkpoint: Checkpoint) -> Result<bool> {
-        self.checkpoint_with(checkpoint, None).await
+        self.checkpoint_with(checkpoint, None, &Unasked).await
     }
 
-    /// The same. With `live`, the upload can be followed.
+    /// The same. With `live`, the upload can be followed. `holders` are asked if it meets the audit's fence.
     pub async fn checkpoint_with(
         &self,
         checkpoint: Checkpoint,
         live: Option<Box<Live>>,
+        holders: &dyn Holders,
     ) -> Result<bool> {
         let Checkpoint { sum: BodySum { size, checksum }, salt, layout } = checkpoint;
         let holder = self.intent().upload.expect("every attempt has one");
         let next = Progress { holder, size, checksum, salt, layout, live, ..Progress::default() };
-        let is_recorded = self.step(WriteStep::Checkpoint(next)).await? == Reply::DONE;
-        self.0.claims.settle(is_recorded);
-        Ok(is_recorded)
+        Ok(self.step_with(WriteStep::Checkpoint(next), holders).await? == Reply::DONE)
     }
 
     /// The commit point: stores `body`, or replays the result that the key had.
@@ -256,38 +255,42 @@ impl Write {
     /// If a later attempt took over from this one, it waits for that one's result for as long as
     /// that one makes progress. Chunks that lose are noted as garbage; the caller never deletes any.
     pub async fn commit(&self, body: Body) -> Result<Written> {
-        self.commit_unless_overtaken(body, || true).await
+        self.commit_with(body, None, &Unasked, || true).await
     }
 
-    /// Like [`commit`](Self::commit). A client can make the wait for a later attempt last as long as
-    /// it likes, so `may_wait` is asked first. If it says no, this one fails as superseded.
-    pub async fn commit_unless_overtaken(
+    /// Like [`commit`](Self::commit). `holders` are asked if it meets the audit's fence.
+    ///
+    /// With `parts`, the body joins those of a multipart upload, and has its metadata. That upload then ends.
+    ///
+    /// A client can make the wait for a later attempt last as long as it likes, so `may_wait` is asked
+    /// first. If it says no, this one fails as superseded.
+    pub async fn commit_with(
         &self,
         body: Body,
+        parts: Option<Box<(Assembly, PartSet)>>,
+        holders: &dyn Holders,
         may_wait: impl FnMut() -> bool + Send,
     ) -> Result<Written> {
-        self.store(body, None, may_wait).await
-    }
-
-    /// The commit point of a multipart upload: stores the `used` parts, which `layout` joins, and
-    /// ends the upload. Or it replays the result that the key had.
-    pub async fn complete(
-        &self,
-        parts: Assembly,
-        used: PartSet,
-        (sum, layout): (BodySum, Layout),
-        tag: Option<Tag>,
-    ) -> Result<Written> {
-        let Multipart { id, replacements, additions, metadata, .. } = parts.upload;
-        let additions = parts.is_read_whole.then_some(additions);
-        let completion = Completion { id, replacements, used: used.0, additions };
-        let body = Body { sum, layout, metadata, tag, copied_from: 0 };
-        self.store(body, Some(completion), || true).await
+        let Body { sum: BodySum { size, checksum }, layout, metadata, tag, copied_from } = body;
+        let completes = None;
+        let mut content =
+            Box::new(Content { size, checksum, layout, metadata, tag, completes, copied_from });
+        if let Some((parts, used)) = parts.map(|it| *it) {
+            let Multipart { id, replacements, additions, metadata, .. } = parts.upload;
+            let additions = parts.is_read_whole.then_some(additions);
+            content.completes = Some(Completion { id, replacements, used: used.0, additions });
+            content.metadata = metadata;
+        }
+        let receipt = self.finish(WriteStep::Store(content), holders, may_wait).await?;
+        if self.0.same_body && (receipt.size, receipt.checksum) != (size, checksum) {
+            return Err(Error::KeyReused);
+        }
+        self.written(receipt)
     }
 
     /// The commit point of a copy onto its source's own name, which shares that one's chunks.
     pub async fn set(&self, edit: Edit, may_grow: bool) -> Result<Written> {
-        self.written(self.finish(WriteStep::set(edit, may_grow), || true).await?)
+        self.written(self.finish(WriteStep::set(edit, may_grow), &Unasked, || true).await?)
     }
 
     /// Makes `refusal` the key's result, and returns it; or the result that the key already had.
@@ -297,7 +300,7 @@ impl Write {
             Refusal::BucketNotFound => Outcome::SourceBucketNotFound,
             Refusal::ConditionFailed => Outcome::ConditionFailed,
         };
-        self.written(self.finish(WriteStep::Refuse(outcome.into()), || true).await?)
+        self.written(self.finish(WriteStep::Refuse(outcome.into()), &Unasked, || true).await?)
     }
 
     /// `written`, which a call on this attempt has returned, with the rest of its result.
@@ -317,33 +320,18 @@ impl Write {
         }
     }
 
-    async fn store(
-        &self,
-        body: Body,
-        completes: Option<Completion>,
-        may_wait: impl FnMut() -> bool + Send,
-    ) -> Result<Written> {
-        let Body { sum: BodySum { size, checksum }, layout, metadata, tag, copied_from } = body;
-        let content =
-            Box::new(Content { size, checksum, layout, metadata, tag, completes, copied_from });
-        let receipt = self.finish(WriteStep::Store(content), may_wait).await?;
-        if self.0.same_body && (receipt.size, receipt.checksum) != (size, checksum) {
-            return Err(Error::KeyReused);
-        }
-        self.written(receipt)
-    }
-
     /// Gives the key a result, unless it has one.
     async fn finish(
         &self,
         step: WriteStep,
+        holders: &dyn Holders,
         mut may_wait: impl FnMut() -> bool + Send,
     ) -> Result<Receipt> {
         let patience = Patience::new(&self.0.catalog.router, &mut may_wait, &self.0.result);
         let retry = &mut patience.retry();
         // Set while we wait, in case this call is dropped.
         retry.in_doubt = self.0.in_doubt.swap(true, Ordering::Relaxed);
-        let result = match self.execute(&step, Some(patience), retry).await {
+        let result = match self.execute(&step, holders, Some(patience), retry).await {
             Ok(Reply::Decided(receipt)) => Ok(receipt),
             Ok(other) => Err(other.unexpected()),
             Err(error) => self.0.result.get().map(|it| Receipt::clone(it)).ok_or(error),
@@ -354,11 +342,15 @@ impl Write {
 
     /// Takes a step that comes before the commit point. Whatever became of that step, the write
     /// has had no effect, so its outcome is never unknown.
-    async fn step(&self, step: WriteStep) -> Result<Reply> {
+    fn step(&self, step: WriteStep) -> impl Future<Output = Result<Reply>> {
+        self.step_with(step, &Unasked)
+    }
+
+    async fn step_with(&self, step: WriteStep, holders: &dyn Holders) -> Result<Reply> {
         if let Some(receipt) = self.0.result.get() {
             return Ok(Reply::Decided(Receipt::clone(receipt)));
         }
-        match self.execute(&step, None, &mut self.0.catalog.router.retry()).await {
+        match self.execute(&step, holders, None, &mut self.0.catalog.router.retry()).await {
             Ok(Reply::Decided(receipt)) => {
                 Ok(Reply::Decided(Receipt::clone(self.0.result.get_or_init(|| Box::new(receipt)))))
             }
@@ -370,20 +362,29 @@ impl Write {
     async fn execute<'a>(
         &'a self,
         step: &WriteStep,
+        holders: &dyn Holders,
         patience: Option<Patience<'a>>,
         retry: &mut Retry,
     ) -> Result<Reply> {
         let Attempt { catalog, bucket, claims, .. } = &*self.0;
         let intent = &*Box::new(self.intent());
-        let action = || {
-            let names_chunks = matches!(step, WriteStep::Store(_) | WriteStep::Checkpoint(_));
-            let claim = names_chunks.then(|| claims.next(&catalog.router.maps)).flatten();
+        let action = |claim| {
             let (intent, step) = (intent.clone(), Some(step.clone()));
             Action::Write(commands::Write { intent, step, claim })
         };
+        let layout = match step {
+            WriteStep::Store(content) => Some(&content.layout),
+            WriteStep::Checkpoint(progress) => Some(&progress.layout),
+            _ => None,
+        };
         let mut commit = Commit::new(catalog.buckets(), bucket, &intent.position, &intent.key);
-        (commit.claims, commit.patience) = (Some(claims), patience);
-        commit.run(action, retry).await
+        commit.naming = layout.map(|layout| Naming { claims, upload: intent.upload, layout, holders });
+        commit.patience = patience;
+        let reply = commit.run(action, retry).await?;
+        if let (WriteStep::Checkpoint(progress), Reply::Done(())) = (step, &reply) {
+            claims.record(intent.upload, &progress.layout);
+        }
+        Ok(reply)
     }
 
     fn intent(&self) -> Intent {

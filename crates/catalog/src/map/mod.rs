@@ -9,7 +9,7 @@ pub(crate) mod routes;
 pub(crate) mod witnesses;
 
 use std::sync::atomic::AtomicU64;
-use std::sync::{Arc, Once, OnceLock, Weak};
+use std::sync::{Arc, Once, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -71,8 +71,6 @@ struct Head {
 pub(crate) struct Maps {
     pub(crate) cluster: Arc<dyn ShardSet>,
     pub(crate) options: Options,
-    /// This process's name, if it is a gateway.
-    pub(crate) gateway: OnceLock<String>,
     /// The root shard's own records. They can be reached before there is a map.
     pub(crate) root: Arc<Range>,
     /// The latest revocation of which a range has told, and since which the map has been read.
@@ -90,11 +88,10 @@ pub(crate) struct Maps {
 impl Maps {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let root = Arc::new(Range::new(Shard::new(cluster.root()), Bytes::new(), None, Epoch(0)));
-        let (gateway, routes, latest, fetching, met_revocation, handing_over) = Default::default();
+        let (routes, latest, fetching, met_revocation, handing_over) = Default::default();
         Self {
             cluster,
             options,
-            gateway,
             root,
             met_revocation,
             handing_over,

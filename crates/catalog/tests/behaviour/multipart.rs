@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
-use keelhaul_catalog::{Cursor, Error, MultipartName, MultipartState, WriteKey};
+use keelhaul_catalog::{Body, Cursor, Error, MultipartName, MultipartState, WriteKey};
 use keelhaul_model::PartSet;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
@@ -11,6 +11,7 @@ use keelhaul_model::limits::MAX_LIST_PARTS;
 use keelhaul_model::object::{CreateMultipart, ListMultiparts, PartId, Written};
 
 use crate::collection::A_WHILE;
+use crate::audits::Disks;
 use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, request};
 
 type Id = [u8; 16];
@@ -83,7 +84,8 @@ pub(crate) async fn completion(
             layout.extents.extend(part.layout.extents);
         }
     }
-    async move { write.complete(assembly, used, (sum, layout), None).await }
+    let (body, parts) = (Body { sum, layout, ..Body::default() }, Box::new((assembly, used)));
+    async move { write.commit_with(body, Some(parts), &Disks::default(), || true).await }
 }
 
 pub(crate) async fn standings(keeper: &Gateway) -> Vec<MultipartState> {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::buffer::{Log, Records};
 use super::record::json_line;
 use crate::clock;
+use crate::commit::Saver;
 use crate::put::driving;
 use crate::state::Gateway;
 
@@ -132,11 +133,11 @@ async fn save(
     let storage = gateway.storage.for_request(context, Default::default());
     let upload = Upload { id, owner: write.owner(), salt: rand::random() };
     let mut writer = Writer::new(&storage, upload, Saved::default());
-    let last = send(&mut writer, &pieces, &memory.sending.account(bucket.tenant)).await?;
-    let _naming = gateway.unnamed.begin();
+    let account = &memory.sending.account(bucket.tenant);
+    let last = send(&mut writer, &pieces, account).await?;
     let body =
         Body { sum, layout: writer.finish(last, sum).await?, metadata, tag: None, copied_from: 0 };
-    write.commit_unless_overtaken(body, || false).await?;
+    Saver { gateway, context: &context, account }.check(body).await?.commit(&write, || false).await?;
     Ok(())
 }
 

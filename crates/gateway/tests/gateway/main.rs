@@ -5,6 +5,7 @@
 mod bad_input;
 mod cache;
 mod cluster;
+mod fence;
 mod live;
 mod operations;
 mod overload;

@@ -22,7 +22,7 @@ async fn next_checkpoint(upload: &Upload<'_>) -> Result<BodySum, ErrorKind> {
 }
 
 /// Asks for a checkpoint of all that has been sent, and waits for it.
-async fn checkpoint(upload: &Upload<'_>) -> Result<(), ErrorKind> {
+pub(crate) async fn checkpoint(upload: &Upload<'_>) -> Result<(), ErrorKind> {
     upload.stream.send_note(CheckpointWanted { size: upload.sum.size }.encode_to_vec().into());
     while next_checkpoint(upload).await? != upload.sum {}
     Ok(())
@@ -140,7 +140,9 @@ async fn p1_g_offsets_past_4_gib_are_written_resumed_and_read() {
     let extents = vec![Extent { chunk, depth: 1, span: start }];
     let layout = Layout { extents, ..Layout::default() };
     let prefix = Checkpoint { sum: BodySum { size: start, checksum: 7 }, salt: 9, layout };
-    assert!(earlier.await.unwrap().checkpoint(prefix).await.unwrap());
+    #[expect(clippy::disallowed_methods, reason = "it stands in for another gateway")]
+    let is_recorded = earlier.await.unwrap().checkpoint(prefix).await.unwrap();
+    assert!(is_recorded);
 
     let mut first = resume(&peer, &request).await;
     first.send(&tail[..2 * MIB]).await;

@@ -307,10 +307,6 @@ fn awaited_audit(survey: &Survey) -> Option<String> {
         let others = if others.is_empty() { "" } else { ", among other changes" };
         return Some(format!("{first}{others}, and the audit of the disks has yet to end"));
     }
-    let names = survey.map.keeper.unaudited_gateways.join(", ");
-    if !names.is_empty() {
-        return Some(format!("uploads that were under way at {names} have yet to be audited"));
-    }
     // Nothing is lost, but the next start would cost a pass.
     let (first, _) =
         survey.unsteady(&survey.map).next().filter(|_| !quorums::are_broken(&survey.map))?;

@@ -84,9 +84,6 @@ pub struct AuditFence {
     /// Of a cluster map that was made after the disks may have been lost.
     #[prost(uint64, tag = "1")]
     pub epoch: u64,
-    /// That map's. The audit waits for the writes of this roster's gateways.
-    #[prost(uint64, tag = "2")]
-    pub roster_revision: u64,
 }
 
 /// What an [`AuditFence`] judges a step's chunks by.
@@ -95,25 +92,16 @@ pub struct Claim {
     /// Of the cluster map that the attempt began with, before it had any chunk.
     #[prost(uint64, tag = "1")]
     pub first_epoch: u64,
-    /// The revision of a roster under which an audit would wait for this step, if there is one.
-    #[prost(uint64, optional, tag = "2")]
-    pub awaited_under: Option<u64>,
-    /// The epoch of the latest fence that has turned the attempt back, or 0. It shows that the step
-    /// was sent after that fence was raised. A gateway of an earlier version leaves it out.
-    #[prost(uint64, optional, tag = "3")]
-    pub met_fence: Option<u64>,
+    /// The epoch of the fence that has turned this step back, or 0. Its chunks have been found on the
+    /// storage nodes since.
+    #[prost(uint64, tag = "3")]
+    pub met_fence: u64,
 }
 
 impl AuditFence {
-    /// Whether the attempt began after the event, or is one that the audit waits for.
+    /// Whether the step's chunks were all written after the event, or have been found after it.
     pub fn admits(self, claim: Claim) -> bool {
-        claim.first_epoch >= self.epoch
-            || claim.awaited_under.is_some_and(|revision| revision >= self.roster_revision)
-    }
-
-    /// Whether the audit's wait may have ended while this step was still on its way to the shard.
-    pub fn may_have_overtaken(self, claim: Claim) -> bool {
-        claim.first_epoch < self.epoch && claim.met_fence.is_some_and(|met| met != self.epoch)
+        claim.first_epoch >= self.epoch || claim.met_fence == self.epoch
     }
 }
 

@@ -108,12 +108,10 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
             return Ok(reply);
         }
     };
-    if let Some((fence, claim)) = view.guard.audit_fence.zip(claim) {
-        if !fence.admits(claim) {
-            return Err(Error::Superseded);
-        } else if fence.may_have_overtaken(claim) {
-            return Ok(Reply::BehindFence(fence.epoch));
-        }
+    if let Some((fence, claim)) = view.guard.audit_fence.zip(claim)
+        && !fence.admits(claim)
+    {
+        return Ok(Reply::BehindFence(fence.epoch));
     }
     let had_record = state.record.is_some();
     let receipt = match step {

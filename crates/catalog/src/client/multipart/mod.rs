@@ -237,7 +237,7 @@ impl Multiparts<'_> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let (bucket, position) = buckets.locate_write(bucket, name, key, retry).await?;
-        Commit::new(buckets, &bucket, &position, key).run(|| action(position.clone()), retry).await
+        Commit::new(buckets, &bucket, &position, key).run(|_| action(position.clone()), retry).await
     }
 
     /// The upload's record, unless it has ended.

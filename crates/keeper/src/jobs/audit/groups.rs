@@ -1,7 +1,7 @@
 //! The group audit: after a start or a move, it shows that each chunk of just the groups concerned is
 //! on a write quorum again, and [records](crate::quorums) that. Its cost does not grow with the catalog.
 //!
-//! 1. For a start, it waits for the gateways' writes and raises the fence, as a pass does. No chunk can
+//! 1. For a start, it raises the fence, as a pass does. No chunk can
 //!    then still be saved on the word of the node's earlier process.
 //! 2. It [counts](super::recount) the copies in each group whose nodes are known to show every chunk.
 //! 3. It asks the nodes again which processes they are. A count holds only if they are the same.
@@ -17,7 +17,6 @@ use keelhaul_model::{GroupId, NodeId};
 use tokio::time::Instant;
 
 use super::recount::{Verdict, recount};
-use crate::gateways::NamingWait;
 use crate::jobs::watch::Observations;
 use crate::jobs::{Job, pause_point};
 use crate::quorums::{self, Occupant, occupants};
@@ -33,9 +32,8 @@ const ROUNDS: usize = 4;
 
 pub(in crate::jobs) struct GroupAudit {
     observations: Observations,
-    /// The processes for which step 1 has begun, and its wait unless it has ended.
+    /// The processes for which step 1 has been done.
     fenced: BTreeMap<NodeId, u64>,
-    waiting: Option<(Arc<ClusterMap>, NamingWait)>,
 }
 
 /// The count of one group, and what it rests on.
@@ -64,10 +62,8 @@ impl Job for GroupAudit {
         if doubtful_groups(&survey, &survey.map).is_none() {
             return Ok(Duration::ZERO);
         }
-        let mut started = BTreeMap::from_iter(survey.unsteady(&survey.map));
-        if !self.fence(keeper, &started).await? {
-            started.clear();
-        }
+        let started = BTreeMap::from_iter(survey.unsteady(&survey.map));
+        self.fence(keeper, &started).await?;
 
         let began = Instant::now();
         let counts = count_groups(keeper, &started).await;
@@ -86,32 +82,17 @@ impl Job for GroupAudit {
 
 impl GroupAudit {
     pub(in crate::jobs) fn new(observations: Observations) -> Self {
-        Self { observations, fenced: BTreeMap::new(), waiting: None }
+        Self { observations, fenced: BTreeMap::new() }
     }
 
-    /// Whether every write that the predecessors of the `started` processes took part in has ended, or
-    /// will be refused.
-    async fn fence(
-        &mut self,
-        keeper: &Keeper,
-        started: &BTreeMap<NodeId, u64>,
-    ) -> Result<bool, Error> {
+    /// Turns back every write that the predecessors of the `started` processes took part in.
+    async fn fence(&mut self, keeper: &Keeper, started: &BTreeMap<NodeId, u64>) -> Result<(), Error> {
         if started.iter().any(|(node, incarnation)| self.fenced.get(node) != Some(incarnation)) {
-            self.waiting = Some((keeper.renew_map().await?, NamingWait::default()));
+            let map = keeper.renew_map().await?;
+            keeper.catalog.raise_audit_fence(&map).await?;
             self.fenced.clone_from(started);
         }
-        if let Some((asked, naming)) = &mut self.waiting {
-            // A gateway that has been removed need not answer, once the fence refuses its writes.
-            if asked.gateways != keeper.map().gateways {
-                (*asked, *naming) = (keeper.renew_map().await?, NamingWait::default());
-            }
-            if !naming.remaining(keeper, asked, |_| true).await.is_empty() {
-                return Ok(false);
-            }
-            keeper.catalog.raise_audit_fence(asked).await?;
-        }
-        self.waiting = None;
-        Ok(true)
+        Ok(())
     }
 }
 
@@ -133,7 +114,6 @@ fn doubtful_groups(survey: &Survey, map: &ClusterMap) -> Option<BTreeSet<GroupId
         let now = survey.status(node).map(|status| status.incarnation);
         // One that is off the map and off the record was removed before the last pass.
         now == map.keeper.audited_incarnations.get(&node.0).copied()
-            && map.keeper.unaudited_gateways.is_empty()
     };
     // With no record of former members, any node may have a group's last copies.
     let is_unfounded = map.keeper.quorum_incarnations.is_empty()

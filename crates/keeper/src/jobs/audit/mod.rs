@@ -9,9 +9,8 @@
 //! The health report compares that record with the nodes as they are now. So no keeper has to
 //! witness an event, and a record that a former leader writes late vouches for nothing newer.
 //!
-//! A chunk that was lost before any record named it would escape. So such a pass first waits for the
-//! gateways' commits. It records the gateways that it could not wait for, and another follows for those.
-//! The writes that it cannot know of are [fenced](keelhaul_catalog::Catalog::raise_audit_fence).
+//! A chunk that was lost before any record named it would escape. So such a pass first
+//! [fences](keelhaul_catalog::Catalog::raise_audit_fence) the writes that are under way.
 //!
 //! Most starts [cannot have lost anything](crate::quorums), and need only the [`GroupAudit`].
 
@@ -33,7 +32,6 @@ pub(super) use self::groups::GroupAudit;
 use self::pass::Pass;
 use super::watch::Observations;
 use super::{Job, pause_point};
-use crate::gateways::NamingWait;
 use crate::survey::Survey;
 use crate::timers::{RETRY_AFTER, ROUND};
 use crate::{Error, Keeper, roster};
@@ -51,8 +49,6 @@ pub(super) struct Audit {
     rest_until: Instant,
     /// This leader has begun no pass yet.
     is_new: bool,
-    /// It begins again with each event.
-    naming: NamingWait,
 }
 
 impl Job for Audit {
@@ -63,10 +59,8 @@ impl Job for Audit {
         keeper.audit_progress.expect_after(Duration::ZERO);
         keeper.metrics.show_findings(&map);
         let events = seen.survey.unaudited_events(&map);
-        let asked = if events.is_empty() { map.clone() } else { keeper.renew_map().await? };
-        let unaudited_gateways = self.unaudited_gateways(keeper, &asked, !events.is_empty()).await;
-        let have_ended = unaudited_gateways.is_empty() && !map.keeper.unaudited_gateways.is_empty();
-        let follows_event = !events.is_empty() || have_ended;
+        let follows_event = !events.is_empty();
+        let fence = if follows_event { keeper.renew_map().await? } else { map.clone() };
         if !follows_event && Instant::now() < self.rest_until {
             return Ok(Duration::ZERO);
         }
@@ -75,11 +69,11 @@ impl Job for Audit {
         }
         pause_point("AuditBegun").await;
 
-        // Any other pass has not waited for the writes of earlier processes, so it vouches for none.
+        // Any other pass has not fenced the writes of earlier processes, so it vouches for none.
         let incarnations =
             if events.is_empty() { BTreeMap::new() } else { incarnations(&map, &seen.survey) };
         let started = Instant::now();
-        let pass = Pass::new(keeper, follows_event, incarnations.clone(), unaudited_gateways);
+        let pass = Pass::new(keeper, follows_event, incarnations.clone());
         pass.show_progress(seen.survey.fullest().iter().map(|it| it.chunks).sum());
         drop(seen);
         let is_first = std::mem::take(&mut self.is_new);
@@ -87,7 +81,7 @@ impl Job for Audit {
             pass.hurry();
         }
         tokio::select! {
-            () = pass.run(&asked) => {}
+            () = pass.run(&fence) => {}
             () = self.supervise(keeper, &pass, is_first) => return Ok(Duration::ZERO),
         }
         let record = |next: &mut ClusterMap| {
@@ -99,15 +93,13 @@ impl Job for Audit {
                 suspect_restarted_nodes(next, &incarnations);
                 next.keeper.audited_incarnations.extend(&incarnations);
             }
-            next.keeper.unaudited_gateways.clone_from(&pass.unaudited_gateways);
             next.keeper.audit_place = None;
             // The rest takes a pass that began under `map`.
             if pass.is_resumed {
                 return;
             }
-            let covers_uploads = pass.follows_event && pass.unaudited_gateways.is_empty();
             if next.keeper.unreachable_chunks == 0
-                && (covers_uploads || !roster::may_hide_a_chunk(&map))
+                && (pass.follows_event || !roster::may_hide_a_chunk(&map))
             {
                 roster::release_unneeded(next, &map);
             }
@@ -129,26 +121,7 @@ impl Job for Audit {
 
 impl Audit {
     pub(super) fn new(observations: Observations) -> Self {
-        Self {
-            observations,
-            rest_until: Instant::now(),
-            is_new: true,
-            naming: NamingWait::default(),
-        }
-    }
-
-    /// The gateways whose writes from before the latest event a pass might miss, if it began now.
-    async fn unaudited_gateways(
-        &mut self,
-        keeper: &Keeper,
-        map: &ClusterMap,
-        is_event: bool,
-    ) -> Vec<String> {
-        if is_event {
-            self.naming = NamingWait::default();
-        }
-        let is_in_doubt = |name: &String| is_event || map.keeper.unaudited_gateways.contains(name);
-        self.naming.remaining(keeper, map, is_in_doubt).await
+        Self { observations, rest_until: Instant::now(), is_new: true }
     }
 
     /// Publishes losses while `pass` is still finding them, and its place, since it may take days.
@@ -189,11 +162,7 @@ impl Audit {
             {
                 return;
             }
-            if !pass.follows_event
-                && (!seen.survey.unaudited_events(&map).is_empty()
-                    || !map.keeper.unaudited_gateways.is_empty()
-                        && self.unaudited_gateways(keeper, &map, false).await.is_empty())
-            {
+            if !pass.follows_event && !seen.survey.unaudited_events(&map).is_empty() {
                 return;
             }
         }

@@ -81,8 +81,6 @@ pub(super) struct Pass<'a> {
     /// By former leaders.
     earlier_chunks: u64,
     incarnations: BTreeMap<u32, u64>,
-    /// Those whose writes from before its beginning it may miss.
-    pub(super) unaudited_gateways: Vec<String>,
     pub(super) findings: Findings,
 }
 
@@ -92,7 +90,6 @@ impl<'a> Pass<'a> {
         keeper: &'a Keeper,
         follows_event: bool,
         incarnations: BTreeMap<u32, u64>,
-        unaudited_gateways: Vec<String>,
     ) -> Self {
         let map = keeper.map();
         let follows_loss = map.keeper.lost_chunks + map.keeper.unreachable_chunks > 0;
@@ -102,8 +99,6 @@ impl<'a> Pass<'a> {
             .audit_place
             .clone()
             .filter(|it| it.incarnations == incarnations && !follows_loss);
-        let saved = saved
-            .filter(|it| it.unaudited_gateways.iter().all(|it| unaudited_gateways.contains(it)));
         let earlier_chunks = saved.as_ref().map_or(0, |it| it.checked_chunks);
         let place = saved.map(|AuditPlace { kinds_done, remaining, .. }| Place {
             kinds_done,
@@ -116,7 +111,6 @@ impl<'a> Pass<'a> {
             earlier_chunks,
             hurries: false.into(),
             incarnations,
-            unaudited_gateways,
             follows_event,
             follows_loss,
             findings: Findings::default(),
@@ -150,12 +144,12 @@ impl<'a> Pass<'a> {
         self.hurries.load(Ordering::Relaxed)
     }
 
-    /// `asked` is the map whose gateways were asked for their writes.
-    pub(super) async fn run(&self, asked: &ClusterMap) {
+    /// After an event, `map` must have been made since.
+    pub(super) async fn run(&self, map: &ClusterMap) {
         // A keeper follows a root shard that has gone back only after a restart, and a pass then begins.
-        persist(|| self.keeper.catalog.mend_audit_fence(asked)).await;
+        persist(|| self.keeper.catalog.mend_audit_fence(map)).await;
         if self.follows_event {
-            persist(|| self.keeper.catalog.raise_audit_fence(asked)).await;
+            persist(|| self.keeper.catalog.raise_audit_fence(map)).await;
         }
         // In the order in which a chunk can move, so that one which moves meanwhile is still seen.
         let kinds = Referrer::ALL
@@ -175,10 +169,9 @@ impl<'a> Pass<'a> {
         let place = self.place.lock();
         let remaining = place.scans.as_ref()?.values().cloned().map(KeySpan::from).collect();
         let (incarnations, kinds_done) = (self.incarnations.clone(), place.kinds_done);
-        let unaudited_gateways = self.unaudited_gateways.clone();
         let checked_chunks = self.keeper.pass_progress.lock().map_or(0, |it| it.checked_chunks);
         let place =
-            AuditPlace { incarnations, kinds_done, remaining, unaudited_gateways, checked_chunks };
+            AuditPlace { incarnations, kinds_done, remaining, checked_chunks };
         self.findings.is_empty().then_some(place)
     }
 
