@@ -23,10 +23,8 @@ use crate::live::Listing;
 use crate::quotas::{self, Adding};
 use crate::timers::{CHECK_EVERY, SLOW_CLIENT};
 
-/// The keeper expires a checkpoint that has not been written for some minutes, so a stalled upload
-/// writes its last one again this often. Longer saves writes to the catalog, and needs a longer
-/// `abandon_after`.
-const REFRESH_EVERY: Duration = Duration::from_secs(60);
+/// The longest that a stalled upload goes without writing its checkpoint again, or reserving its key.
+const LONGEST_REST: Duration = Duration::from_secs(60);
 
 /// An upload's layout is held by its writer, by the chunk that is being sealed, with room to grow, by
 /// the latest checkpoint, and by the one that is being recorded.
@@ -60,7 +58,7 @@ impl<'a> Checkpoints<'a> {
     /// The layout of `saved` [has been paid for](pay_for_first_layout).
     pub(crate) fn new(call: Call<'a>, write: &'a Write, saved: &Saved) -> Self {
         // By the key's age, or attempts that each ended within the time would never reserve it.
-        let wait = REFRESH_EVERY.saturating_sub(write.key_age()).max(SLOW_CLIENT);
+        let wait = LONGEST_REST.saturating_sub(write.key_age()).max(SLOW_CLIENT);
         let (latest, recording, reserve_at) = (None, None, Some(Instant::now() + wait));
         Self {
             call,
@@ -99,7 +97,7 @@ impl<'a> Checkpoints<'a> {
         if !self.call.work(record).await? {
             return Err(held_by_another());
         }
-        self.latest = Some(Box::new((checkpoint, Instant::now() + REFRESH_EVERY)));
+        self.latest = Some(Box::new((checkpoint, next_renewal(self.call))));
         (self.listing, self.looked_up) =
             (Some(Box::new(Listing::new(self.call, put, live)?)), true);
         Ok(())
@@ -180,7 +178,7 @@ impl<'a> Checkpoints<'a> {
             idle => {
                 // First, so that whoever settles the recording does not wait for memory.
                 let charge = self.call.charge_work().await;
-                *due = Instant::now() + REFRESH_EVERY;
+                *due = next_renewal(self.call);
                 let live = self.listing.as_deref_mut().map(Listing::for_checkpoint);
                 let recording =
                     record(Saver::of(self.call), self.write, latest.clone(), live, !self.looked_up, self.is_copy);
@@ -261,6 +259,16 @@ impl<'a> Checkpoints<'a> {
             let _ = recording.await;
         }
     }
+}
+
+/// The keeper expires a checkpoint that has not been written for `abandon_after`. A third of that leaves
+/// time for a renewal to fail.
+fn next_renewal(call: Call<'_>) -> Instant {
+    Instant::now()
+        + match call.gateway.maps.borrow().keeper.abandon_after_ms {
+            0 => LONGEST_REST,
+            ms => Duration::from_millis(ms / 3).clamp(CHECK_EVERY, LONGEST_REST),
+        }
 }
 
 /// Pays for the layout that `writer` was resumed with, or else folds it to what a slot pays for.

@@ -201,3 +201,20 @@ async fn o_16_a_key_that_is_dated_over_an_hour_ahead_is_invalid() {
         assert_eq!(peer.put_as(Put { key: Some(key), ..put("a") }, b"x").await.err(), expected);
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_29_a_resting_upload_renews_its_checkpoint_as_often_as_abandon_after_needs() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let mut map = (*cluster.catalog.refresh_map().await.unwrap()).clone();
+    map.keeper.abandon_after_ms = 1500;
+    cluster.catalog.update_map(map).await.unwrap();
+    // The gateway may not have that map at the first checkpoint.
+    let mut upload = peer.begin(put("a")).await;
+    let is_renewed_twice = async || {
+        upload.send(&random_bytes(BLOCK_SIZE)).await;
+        checkpoint(&upload).await.unwrap();
+        let renewal = async || tokio::time::timeout(Duration::from_secs(5), next_checkpoint(&upload)).await;
+        renewal().await.is_ok() && renewal().await.is_ok()
+    };
+    eventually("it is renewed while it rests", is_renewed_twice).await;
+}
