@@ -20,6 +20,6 @@ after it last read the map from the root.
 over 90 s now stops every name, and every open transfer. Ending those [killed resting uploads](lapsed-lease-kills-resting-uploads.md), so they are now held still.
 
 **Tests.** `s_6_a_gateway_that_has_missed_a_revocation_stops_serving`, and
-`s_6_a_gateway_stops_serving_without_the_root_or_without_half_of_the_storage`.
+`s_6_a_gateway_stops_serving_for_a_revocation_that_a_shard_has_or_without_half_of_the_storage`.
 
 **Topic:** In gateways and the S3 front.

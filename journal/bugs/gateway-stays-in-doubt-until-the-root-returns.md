@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `o_79_other_shards_serve_again_once_only_the_root_is_down`.
+**Test.** `o_79_other_shards_serve_again_as_soon_as_they_are_back`.
 
 **Topic:** In gateways and the S3 front.

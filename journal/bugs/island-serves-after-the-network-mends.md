@@ -22,7 +22,7 @@ their settings do not need it.
 **Cost.** A gateway may dial one storage node every two seconds, and asks half of them every 30 s. A cluster that has lost over half
 of its storage nodes and domains takes no write after 90 s, until those are back, given up or outnumbered.
 
-**Tests.** `s_6_a_gateway_stops_serving_without_the_root_or_without_half_of_the_storage`, and
+**Tests.** `s_6_a_gateway_stops_serving_for_a_revocation_that_a_shard_has_or_without_half_of_the_storage`, and
 `a_gateway_that_still_has_its_root_stops_once_it_meets_a_later_generation`.
 
 **Topic:** In gateways and the S3 front.

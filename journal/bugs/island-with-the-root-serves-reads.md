@@ -14,6 +14,6 @@ We considered letting a whole catalog stand in for the storage nodes. But a rest
 **Cost.** With over half of the storage nodes and of their domains down, reads fail after 90 s even if a copy is left, and at once at a gateway that starts then.
 They work again once those nodes are back, given up or outnumbered.
 
-**Test.** `s_6_a_gateway_stops_serving_without_the_root_or_without_half_of_the_storage`. The simulator now excuses only the island that is left.
+**Test.** `s_6_a_gateway_stops_serving_for_a_revocation_that_a_shard_has_or_without_half_of_the_storage`. The simulator now excuses only the island that is left.
 
 **Topic:** In gateways and the S3 front.

@@ -13,7 +13,7 @@ It stops. A silent storage node may likewise be the start of a recovery.
 
 **Cost.** In such an outage, each gateway dials each other about every 30 s. It is a new request between them.
 
-**Test.** `o_79_other_shards_serve_beyond_the_lease_while_only_the_root_is_down`.
-[The script](../../testing/known-bugs/guarantees/other-shards-stop-without-the-root-and-a-gateway.py) of what is left is expected to fail.
+**Test.** `o_79_other_shards_serve_beyond_the_lease_without_the_roots_machines`.
+What was left has [since been mended](../gateway-standing.md), at the cost that is named above.
 
 **Topic:** In gateways and the S3 front.

@@ -108,9 +108,6 @@ async fn answer_node(gateway: &Gateway, role: Role, request: Bytes) -> Answer {
             gateway.catalog.objects().renew_versions(renewals).await?;
             Ok(Bytes::new())
         }
-        (Role::Gateway, Some(Operation::Rootless(theirs))) => {
-            crate::rootless::confirm(gateway, theirs).map(|()| Bytes::new())
-        }
         (Role::Keeper, Some(Operation::Probe(_))) => Ok(encode(&gateway.prober.next().await)),
         (Role::Gateway, Some(Operation::Revoke(entry))) => {
             gateway.access.revoke(&entry, None).map(|()| Bytes::new())

@@ -32,12 +32,12 @@ fn wall_ms(gateway: &Gateway) -> u64 {
 /// A date in Unix seconds, such that what had expired by then may be forgotten. It is a day behind both this
 /// gateway's clock and the storage nodes', for the sake of other gateways, whose clocks may be slow.
 pub(crate) fn long_past(gateway: &Gateway) -> u64 {
-    (now_ms().min(gateway.contact.others_date_ms()) / 1000).saturating_sub(86_400)
+    (now_ms().min(gateway.standing.others_date_ms()) / 1000).saturating_sub(86_400)
 }
 
 /// The date by the storage nodes' clocks, at the least.
 fn least_ms(gateway: &Gateway) -> u64 {
-    gateway.contact.others_date_ms().saturating_sub(TOLERANCE_MS)
+    gateway.standing.others_date_ms().saturating_sub(TOLERANCE_MS)
 }
 
 /// The date, as of one instant.

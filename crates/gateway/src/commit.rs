@@ -40,7 +40,7 @@ impl<'a> Saver<'a> {
     /// For a body whose chunks have been sealed. An error means that the write has had no effect.
     pub(crate) async fn check(self, body: Body) -> Result<Checked<'a>, Error> {
         // A body may take any time, so the gateway may have lost touch since it admitted the request.
-        self.gateway.contact.check().await?;
+        self.gateway.standing.check().await?;
         if self.has_known_holes(&body.layout).await {
             return Err(Error::new(ErrorKind::Unavailable, "storage has lost part of the body"));
         }

@@ -19,7 +19,6 @@ mod clock;
 mod commit;
 mod config;
 mod connections;
-mod contact;
 mod context;
 mod copy;
 mod cpu_queue;
@@ -43,14 +42,13 @@ mod price;
 mod probe;
 mod put;
 mod quotas;
-mod reach;
 mod relay;
 mod renewal;
 mod revoking;
-mod rootless;
 mod service;
 mod session;
 mod settings;
+mod standing;
 mod state;
 mod target;
 mod timers;
@@ -76,14 +74,13 @@ use access::Access;
 use callers::Callers;
 use clock::Welcomes;
 use connections::Observer;
-use contact::Contact;
 use cpu_queue::CpuQueue;
 use metrics::Metrics;
 use next_report::NextReport;
 use observe::Gauges;
 use own_memory::OwnMemory;
 use probe::Prober;
-use reach::Reachability;
+use standing::Standing;
 use state::Gateway;
 
 /// Why a gateway could not start.
@@ -144,11 +141,11 @@ pub async fn run_with(
     let listener = node.listen()?;
     let server = Server { tls: node.server_tls(), budget, config: config.mux() };
     let (deputies, renewals) = tokio::sync::mpsc::channel(deputies::QUEUE_LENGTH);
+    let standing = Standing::new(node.name(), &maps.borrow());
     let gateway = Arc::new(Gateway {
         node,
         cpu: Arc::new(CpuQueue::new()),
-        reach: Reachability::default(),
-        contact: Contact::new(),
+        standing,
         prober: Prober::default(),
         left_out: Default::default(),
         relays: Default::default(),
@@ -176,7 +173,7 @@ pub async fn run_with(
     let mut refills = JoinSet::new();
     refills.spawn(gateway.cpu.clone().run());
 
-    gateway.contact.greet(&*gateway.catalog.map().await, &gateway.storage).await;
+    gateway.standing.greet(&gateway).await;
     gateway.node.set_ready(true);
     tracing::info!(address = %config.node.listen, "the gateway is serving");
     let stop = async {
@@ -211,14 +208,12 @@ fn register_metrics(gateway: &Arc<Gateway>) {
 
 /// Never returns.
 async fn run_chores(gateway: &Gateway, token_keys: Vec<ConfigPath>) {
-    let are_all_rootless = || rootless::are_all(gateway);
     tokio::select! {
         () = gateway.metrics.keep_history() => {}
         () = gateway.access.enforce(gateway.maps.clone(), token_keys, gateway.node.budget()) => {}
         () = gateway.access.forget_told(&gateway.catalog, gateway.node.budget()) => {}
         () = revoking::sign_off(gateway) => {}
-        () = gateway.reach.watch(gateway) => {}
-        () = gateway.contact.keep(&gateway.catalog, &gateway.maps, &gateway.storage, are_all_rootless) => {}
+        () = gateway.standing.keep(gateway) => {}
         () = gateway.memory.follow(&gateway.maps, &gateway.storage) => {}
         () = gateway.memory.expire_cache() => {}
         () = gateway.left_out.inquire(&gateway.catalog, &gateway.node, &gateway.memory) => {}

@@ -37,7 +37,7 @@ pub(crate) fn check(
     };
     let map = gateway.maps.borrow();
     // Only the root can tell it that a quota has been reached.
-    if gateway.reach.is_cut_off() && map.policy.quotas.iter().any(|it| stops(&it)) {
+    if gateway.standing.is_cut_off() && map.policy.quotas.iter().any(|it| stops(&it)) {
         gateway.left_out.check(|shard| shard == ShardId(0))?;
     }
     match map.keeper.reached_quotas.iter().find(stops) {

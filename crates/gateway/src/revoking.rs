@@ -30,7 +30,7 @@ use crate::timers::CHECK_EVERY;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
 /// Takes this gateway off the map's former ones, whenever it finds itself only there. It then
-/// [serves only while it reaches the root shard](crate::reach), and need not be told. Never returns.
+/// [serves only while it reaches the root shard](crate::standing), and need not be told. Never returns.
 pub(crate) async fn sign_off(gateway: &Gateway) {
     let name = gateway.node.name();
     // Of several with its name, it cannot tell which is itself.

@@ -52,7 +52,7 @@ impl Call<'_> {
             }
             _ => Step::Write,
         };
-        self.gateway.contact.check().await?;
+        self.gateway.standing.check().await?;
         self.gateway.cpu.admit(self.context, step).await
     }
 
@@ -99,7 +99,7 @@ impl Service for Gateway {
 
     fn connected(&self, session: &Session, probe: Probe) {
         self.access.watch(session.pass.clone(), probe.clone());
-        self.reach.add(probe.clone());
+        self.standing.add(probe.clone());
         self.welcomes.add(session.began, probe.clone());
         self.observer.add(session.client(), probe);
     }
@@ -198,7 +198,7 @@ impl Gateway {
             })
             .collect();
         let (gateway, stripe_bytes) = (self.node.name().to_owned(), self.storage.stripe_bytes());
-        let cut_off = self.reach.is_cut_off();
+        let cut_off = self.standing.is_cut_off();
         encode(&Welcome {
             gateway,
             time_ms: session.began.date_ms,

@@ -14,7 +14,6 @@ use crate::access::Access;
 use crate::access_log::AccessLogs;
 use crate::clock::Welcomes;
 use crate::connections::Observer;
-use crate::contact::Contact;
 use crate::cpu_queue::CpuQueue;
 use crate::left_out::LeftOut;
 use crate::metrics::Metrics;
@@ -22,15 +21,14 @@ use crate::next_report::NextReport;
 use crate::own_memory::OwnMemory;
 use crate::pins::Pins;
 use crate::probe::Prober;
-use crate::reach::Reachability;
+use crate::standing::Standing;
 use crate::relay::Relays;
 
 pub(crate) struct Gateway {
     pub(crate) node: Node,
     pub(crate) access: Access,
     pub(crate) cpu: Arc<CpuQueue>,
-    pub(crate) reach: Reachability,
-    pub(crate) contact: Contact,
+    pub(crate) standing: Standing,
     pub(crate) prober: Prober,
     pub(crate) left_out: LeftOut,
     pub(crate) welcomes: Welcomes,

@@ -110,7 +110,7 @@ pub(crate) async fn park(
             () = sleep_until(until) => {}
         }
         call.gateway.access.informed().await;
-        call.gateway.contact.check().await?;
+        call.gateway.standing.check().await?;
         // One write can wake many requests, and their tenant pays for each read that follows.
         call.gateway.cpu.spend(call.context, Step::Lookup).await;
         Ok(())

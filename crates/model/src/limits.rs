@@ -59,6 +59,14 @@ pub const MAX_LIST_PARTS: u32 = 128;
 /// for each bucket in use.
 pub const SETTINGS_LEASE: std::time::Duration = std::time::Duration::from_millis(500);
 
+/// How long a gateway serves with no word from either the root shard or half of the storage nodes (O-79).
+/// Longer gets through longer outages, and makes every recovery wait for longer.
+pub const SHORT_LEASE: std::time::Duration = std::time::Duration::from_secs(10);
+
+/// How long it serves with no word of revocations, or from half of the storage nodes. A recovery that
+/// abandons a shard waits for this.
+pub const LONG_LEASE: std::time::Duration = std::time::Duration::from_secs(90);
+
 /// The largest roster, as JSON: enough for ten thousand nodes.
 pub const MAX_ROSTER_BYTES: usize = 1 << 20;
 

@@ -109,16 +109,21 @@ fn s_6_a_gateway_that_has_missed_a_revocation_moves_no_byte_for_that_token() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn o_79_other_shards_serve_beyond_the_lease_while_only_the_root_is_down() {
-    expect_service_without_the_root(async |_, _| sleep(Duration::from_secs(115)).await).await;
+async fn o_79_other_shards_serve_beyond_the_lease_without_the_roots_machines() {
+    expect_service_without_the_root(async |cluster, _| {
+        ["gateway-1", "storage-0"].iter().for_each(|node| cluster.kill(node));
+        sleep(Duration::from_secs(115)).await;
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn o_79_other_shards_serve_again_once_only_the_root_is_down() {
+async fn o_79_other_shards_serve_again_as_soon_as_they_are_back() {
     expect_service_without_the_root(async |cluster, token| {
-        cluster.pause("storage-0");
+        let other = ["catalog-1-0", "catalog-1-1", "catalog-1-2"];
+        other.iter().chain(&["storage-0"]).for_each(|node| cluster.pause(node));
         await_doubt(cluster, "gateway-0", token).await;
-        cluster.resume("storage-0");
+        other.iter().for_each(|member| cluster.resume(member));
     })
     .await;
 }

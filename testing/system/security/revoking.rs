@@ -262,9 +262,9 @@ async fn s_6_a_revocation_waits_for_a_shard_that_holds_the_writes_of_a_gateway_t
     eventually("it is confirmed", async || revoke(cluster, &stolen).status.success()).await;
 }
 
-/// Each side may have been given up by a recovery of the other.
+/// The first has no root to tell it which token another shard refuses. The second may be on an island.
 #[test]
-fn s_6_a_gateway_stops_serving_without_the_root_or_without_half_of_the_storage() {
+fn s_6_a_gateway_stops_serving_for_a_revocation_that_a_shard_has_or_without_half_of_the_storage() {
     Lab::run(Cluster::builder().caching().gateways(2).storage(5).catalog_shards(2), |lab| {
         Runtime::new().unwrap().block_on(async {
             let token = mint(lab, &[]);
@@ -278,10 +278,14 @@ fn s_6_a_gateway_stops_serving_without_the_root_or_without_half_of_the_storage()
                 heads.any(async |it| it.is_err_and(|it| it.kind() == ErrorKind::NotFound)).await
             };
             eventually("it serves", async || is_served(&rootless).await).await;
-            let one = "gateway-0 catalog-1-0 catalog-1-1 catalog-1-2 storage-0 storage-1 storage-2";
+            let one = "gateway-0 storage-0 storage-1 storage-2";
             let other = "gateway-1 catalog-0-0 catalog-0-1 catalog-0-2 storage-3 storage-4";
             let [one, other] = [one, other].map(|side| Vec::from_iter(side.split(' ')));
             lab.network().partition(&one, &other);
+            // Of the nodes that the first gateway reaches, only the second shard hears of this.
+            let operator = client_at(lab, "gateway-1", &mint(lab, &["--admin"]));
+            let revoke = Some(Change::Revoke(revocation_of(&mint(lab, &[]))));
+            operator.admin_policy(revoke).await.unwrap_err();
 
             let delete =
                 async |client: &Client| client.delete(BUCKET, "a", Default::default()).await;

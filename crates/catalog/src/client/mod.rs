@@ -108,6 +108,12 @@ impl Catalog {
         audit_fence::mend(&self.router, map).await
     }
 
+    /// Whether any shard but the root knows of a later revocation than `revoked_in`. It needs no root.
+    /// `None` if none of them answers within `timeout`.
+    pub async fn has_a_shard_revoked_after(&self, revoked_in: u64, timeout: Duration) -> Option<bool> {
+        revocation::is_any_after(&self.router, revoked_in, Instant::now() + timeout).await
+    }
+
     /// Exports how long the shards take, and how often they do not answer.
     pub fn register(&self, registry: &mut prometheus_client::registry::Registry) {
         self.router.maps.cluster.register(registry);

@@ -7,16 +7,18 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use keelhaul_model::ShardId;
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, KeyRange};
 use tokio::time::Instant;
 
+use super::router::{Destination, Router};
 use crate::format::commands::Action;
 use crate::format::replies::Reply;
 use crate::map::Maps;
 use crate::shard::retry::Retry;
-use crate::transport::Proof;
+use crate::transport::{Proof, Query};
 use crate::{Error, Result};
 
 /// More confirms a revocation sooner, and loads more shards at once.
@@ -65,4 +67,16 @@ pub(super) async fn fence(maps: &Maps, deadline: Instant) -> Result<()> {
         }
         retry.pause(format!("no answer from {}", silent.join(", "))).await?;
     }
+}
+
+/// Every range is asked, since a revocation that has failed may have reached only some.
+pub(super) async fn is_any_after(router: &Router, revoked_in: u64, deadline: Instant) -> Option<bool> {
+    let (met, map) = (router.maps.met_revocation.load(SeqCst), router.maps.known());
+    let ask = async |range: &KeyRange| {
+        let (place, retry) = (Destination::At(&range.start), &mut Retry::until(deadline));
+        let (_, guard, _) = router.read(place, retry, |_| Query::keys([])).await.ok()?;
+        Some(guard.revoked_in > revoked_in.max(met))
+    };
+    let asking = Vec::from_iter(map.ranges.iter().filter(|it| it.shard != ShardId(0)).map(ask));
+    join_all(asking).await.into_iter().flatten().max()
 }

@@ -83,13 +83,15 @@ impl Rollbacks<'_> {
         [island, domains.concat()].concat()
     }
 
-    /// Nothing can stop an island that has most of the root, and half of the storage nodes or domains.
+    /// Nothing can stop an island that has most of the root, and half of the storage nodes or domains. Nor one
+    /// that has most of another shard, and half of the storage nodes in two domains.
     fn may_serve_alone(&self, island: &[Rc<Machine>]) -> bool {
         let (shards, storage) = (self.world.shards(), self.world.with_role(Some(Role::Storage)));
         let has_half = 2 * storage.iter().filter(|it| has(island, it)).count() >= storage.len();
         let domains = self.domains();
         let own_domains = domains.iter().filter(|it| has(island, &it[0])).count();
         is_most(&shards[0], island) && (has_half || 2 * own_domains >= domains.len())
+            || shards.iter().any(|it| is_most(it, island)) && has_half && own_domains >= 2
     }
 
     /// Without an `exposure`, no disk has lost anything.

@@ -1,0 +1,138 @@
+//! Asks the storage nodes what they know, and counts their answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
+
+use futures::{StreamExt, stream};
+use keelhaul_chunks::StorageClient;
+use keelhaul_model::ErrorKind;
+use keelhaul_model::cluster::{ClusterMap, StorageNode};
+use tokio::time::{Instant, timeout_at};
+
+use super::state::Share;
+use crate::timers::{CHECK_EVERY, PEER_TIMEOUT};
+
+const PARALLEL_QUESTIONS: usize = 128;
+
+pub(super) struct Tally {
+    pub(super) share: Share,
+    /// Some node knows of a later revocation than the map has.
+    pub(super) is_map_stale: bool,
+    /// See [`agreed_date`].
+    pub(super) date_ms: Option<u64>,
+}
+
+/// It waits only a moment for more than the `wanted` share.
+pub(super) async fn ask(storage: &StorageClient, map: &ClusterMap, wanted: Share) -> Tally {
+    let mut all = serving_nodes(map);
+    all.sort_by_key(|node| node.down);
+    let vouch = |at: usize| {
+        let id = all[at].id;
+        async move { (at, storage.vouch(id, map.policy.revoked_in).await) }
+    };
+    let mut answers = pin!(stream::iter(0..all.len()).map(vouch).buffer_unordered(PARALLEL_QUESTIONS));
+    let (mut heard, mut dates, mut is_map_stale) = (Vec::new(), Vec::new(), false);
+    let (mut deadline, mut suffices) = (Instant::now() + PEER_TIMEOUT, false);
+    while let Ok(Some((at, answer))) = timeout_at(deadline, answers.next()).await {
+        match answer {
+            Ok(date_ms) => {
+                heard.push(all[at]);
+                dates.push((&*all[at].domain, date_ms));
+            }
+            Err(error) => is_map_stale |= error.kind == ErrorKind::StaleEpoch,
+        }
+        if !suffices && share(&heard, &all) >= wanted {
+            // The first to answer may share a wrong clock, with one another or with this gateway.
+            (deadline, suffices) = (Instant::now() + CHECK_EVERY / 2, true);
+        }
+    }
+    let date_ms = agreed_date(dates.into_iter(), domains(&all));
+    Tally { share: share(&heard, &all), is_map_stale, date_ms }
+}
+
+/// One machine may have most of the nodes, and its loss must stop no write. So domains count too.
+fn share(heard: &[&StorageNode], all: &[&StorageNode]) -> Share {
+    let are_half = 2 * heard.len() >= all.len();
+    if heard.len() == all.len() {
+        Share::All
+    } else if are_half && domains(heard) >= domains(all).min(2) {
+        Share::HalfAndApart
+    } else if are_half || 2 * domains(heard) >= domains(all) {
+        Share::Half
+    } else {
+        Share::Few
+    }
+}
+
+/// The latest date that half of the `domains` have reached. One machine's clock does not decide it,
+/// unless there is no other domain.
+fn agreed_date<'a>(dates: impl Iterator<Item = (&'a str, u64)>, domains: usize) -> Option<u64> {
+    let mut of_domains = BTreeMap::new();
+    for (domain, date_ms) in dates {
+        let earliest_ms = of_domains.entry(domain).or_insert(date_ms);
+        *earliest_ms = date_ms.min(*earliest_ms);
+    }
+    let mut reached = Vec::from_iter(of_domains.into_values());
+    reached.sort_unstable();
+    reached.into_iter().nth_back(domains.div_ceil(2).max(domains.min(2)).checked_sub(1)?)
+}
+
+/// Those that have joined the cluster, and have not left it.
+fn serving_nodes(map: &ClusterMap) -> Vec<&StorageNode> {
+    let has_joined = |node: &StorageNode| {
+        node.disk_id != 0 || map.groups.iter().any(|group| group.members.contains(&node.id))
+    };
+    map.storage_nodes.iter().filter(|it| !it.drained && !it.given_up && has_joined(it)).collect()
+}
+
+fn domains(nodes: &[&StorageNode]) -> usize {
+    BTreeSet::from_iter(nodes.iter().map(|it| &it.domain)).len()
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::NodeId;
+    use keelhaul_model::cluster::Group;
+
+    use super::*;
+
+    /// Each letter of `domains` is a node's, and the first so many have been `heard`.
+    fn share_of(heard: usize, domains: &str) -> Share {
+        let node = |domain: char| StorageNode { domain: domain.into(), ..Default::default() };
+        let nodes = Vec::from_iter(domains.chars().map(node));
+        let all = Vec::from_iter(&nodes);
+        share(&all[..heard], &all)
+    }
+
+    #[test]
+    fn p1_h_it_takes_half_of_the_nodes_and_more_than_one_domain() {
+        let suffice = |heard, domains| share_of(heard, domains) >= Share::HalfAndApart;
+        assert!(suffice(2, "abc") && suffice(2, "abcd") && suffice(4, "aaabc") && suffice(1, "a"));
+        assert!(!suffice(1, "abc") && !suffice(2, "abcde") && !suffice(3, "aaabc"));
+    }
+
+    #[test]
+    fn the_loss_of_a_domain_that_has_most_of_the_nodes_stops_no_write() {
+        assert_eq!([3, 2].map(|heard| share_of(heard, "aabcccc")), [Share::Half, Share::Few]);
+    }
+
+    #[test]
+    fn the_clock_of_one_domain_decides_no_date() {
+        let agreed = |dates: &[(&str, u64)], domains| agreed_date(dates.iter().copied(), domains);
+        assert_eq!(agreed(&[("a", 90), ("a", 90)], 3), None);
+        assert_eq!(agreed(&[("a", 90), ("a", 90), ("b", 50)], 3), Some(50));
+        for wrong in [10, 90] {
+            assert_eq!(agreed(&[("a", wrong), ("a", wrong), ("b", 50), ("c", 50)], 3), Some(50));
+        }
+        assert_eq!(agreed(&[("a", 50), ("a", 90)], 1), Some(50));
+    }
+
+    #[test]
+    fn nodes_that_have_never_answered_and_have_no_group_do_not_count() {
+        let node = |(id, disk_id)| StorageNode { id: NodeId(id), disk_id, ..Default::default() };
+        let mut map = ClusterMap::default();
+        map.storage_nodes = [(1, 7), (2, 0), (3, 0)].map(node).into();
+        map.groups = vec![Group { members: vec![NodeId(2)], ..Default::default() }];
+        assert_eq!(Vec::from_iter(serving_nodes(&map).iter().map(|it| it.id.0)), [1, 2]);
+    }
+}
