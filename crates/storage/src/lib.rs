@@ -80,13 +80,16 @@ pub async fn run(config: Config, shutdown: Shutdown) -> Result<(), Error> {
 
 /// The same, for a caller that has started the `node`, and so can see when it is ready.
 pub async fn run_as(node: Node, config: Config, shutdown: Shutdown) -> Result<(), Error> {
-    let endpoints = config.catalog.endpoints.clone();
-    if endpoints.is_empty() {
+    let catalog = Catalog::connect(config.catalog.endpoints.clone(), &node.client_tls());
+    run_with(node, catalog, config, shutdown).await
+}
+
+/// The same, for a caller that has connected to the `catalog` too.
+pub async fn run_with(node: Node, catalog: Catalog, config: Config, shutdown: Shutdown) -> Result<(), Error> {
+    if config.catalog.endpoints.is_empty() {
         return Err(Error::NoCatalog);
     }
-    let storage = Storage::start_as(node, config).await?;
-    let catalog = Catalog::connect(endpoints, &storage.node.client_tls());
-    storage.serve_while_disk_lasts(&catalog, shutdown).await
+    Storage::start_as(node, config).await?.serve_while_disk_lasts(&catalog, shutdown).await
 }
 
 /// A storage node that has recovered its disk and bound its address.

@@ -11,6 +11,7 @@ mod late_commits;
 mod losses;
 mod lost_uploads;
 mod mistakes;
+mod moved_root;
 mod placement;
 mod progress;
 mod readiness;

@@ -76,6 +76,12 @@ impl Catalog {
         Self { router: Router::new(cluster, options), buckets: Arc::default() }
     }
 
+    /// Seeks the root shard at `endpoints`, in place of those that it was given. A process that has missed
+    /// the move of every member can find them in no other way.
+    pub fn seek_root_at(&self, endpoints: &[String]) {
+        self.router.maps.cluster.configure_root(endpoints);
+    }
+
     /// A handle whose calls belong to one request: they use its tenant's share of each shard, and
     /// end by its deadline.
     #[must_use]

@@ -30,6 +30,9 @@ pub trait ShardSet: Send + Sync + 'static {
     /// Tells [`Self::root`] where the latest map says that its members are.
     fn follow_root(&self, root: &Shard);
 
+    /// Tells it where the process's config says that they are, now that this has changed.
+    fn configure_root(&self, _endpoints: &[String]) {}
+
     /// Exports how long the shards take, and how often they do not answer.
     fn register(&self, _registry: &mut Registry) {}
 }

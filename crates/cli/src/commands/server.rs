@@ -10,7 +10,7 @@ use keelhaul_model::address;
 use keelhaul_node::config::{self, Override};
 use keelhaul_node::process::shutdown_on_signal;
 use keelhaul_node::token::Verifier;
-use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown, machine, next_start};
+use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown, machine, next_start, reload};
 
 use super::hosting::{self, Front};
 use crate::runtime;
@@ -40,6 +40,7 @@ pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
     keep_checking(args, Role::Gateway, &config.node, |args| Ok(load_gateway(args)?.0.node));
     run(config.node.threads, async |shutdown| {
         let (node, catalog) = start(&config.node, &config.catalog, Role::Gateway).await?;
+        follow_endpoints(args, &catalog, &config.catalog, |it: keelhaul_gateway::Config| it.catalog);
         let front = match front {
             Some(it) => {
                 Some(Front::start(it, node.clone(), config.node.threads, shutdown.clone()).await?)
@@ -73,7 +74,12 @@ pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
         let config = load_storage(args)?;
         Ok(config.check_mount().map(|()| config.node)?)
     });
-    run(config.node.threads, async |shutdown| Ok(keelhaul_storage::run(config, shutdown).await?))
+    run(config.node.threads, async |shutdown| {
+        let node = Node::start(&config.node, Role::Storage).await?;
+        let catalog = Catalog::connect(config.catalog.endpoints.clone(), &node.client_tls());
+        follow_endpoints(args, &catalog, &config.catalog, |it: keelhaul_storage::Config| it.catalog);
+        Ok(keelhaul_storage::run_with(node, catalog, config, shutdown).await?)
+    })
 }
 
 fn load_storage(args: &Args) -> anyhow::Result<keelhaul_storage::Config> {
@@ -90,6 +96,7 @@ pub(crate) fn keeper(args: &Args) -> anyhow::Result<()> {
     keep_checking(args, Role::Keeper, &config.node, |args| Ok(load_keeper(args)?.node));
     run(config.node.threads, async |shutdown| {
         let (node, catalog) = start(&config.node, &config.catalog, Role::Keeper).await?;
+        follow_endpoints(args, &catalog, &config.catalog, |it: keelhaul_keeper::Config| it.catalog);
         Ok(keelhaul_keeper::run(config, node, catalog, shutdown).await?)
     })
 }
@@ -150,6 +157,29 @@ fn keep_checking(
 pub(super) fn repeat_check(config: &Path, check: impl Fn() -> anyhow::Result<()> + Send + 'static) {
     if config.is_file() {
         next_start::keep_checking(move || check().map_err(|error| format!("{error:#}")));
+    }
+}
+
+/// Has `catalog` seek the root wherever the config says from now on. The map says so too, but a node that
+/// was away while every member moved cannot read that.
+fn follow_endpoints<T: serde::de::DeserializeOwned + 'static>(
+    args: &Args,
+    catalog: &Catalog,
+    in_force: &CatalogConfig,
+    section: fn(T) -> CatalogConfig,
+) {
+    if args.config.is_file() {
+        let (args, catalog, first) = (args.clone(), catalog.clone(), in_force.endpoints.clone());
+        let read = move || {
+            let found = section(config::load(&args.config, &args.set)?);
+            // The status names a config that would not do for a start.
+            Ok(check_endpoints(&found).ok().map(|()| found.endpoints))
+        };
+        let apply = move |endpoints: &Option<Vec<String>>| {
+            endpoints.iter().for_each(|it| catalog.seek_root_at(it));
+            Ok(())
+        };
+        tokio::spawn(reload::follow("addresses of the root shard", Some(first), read, apply));
     }
 }
 

@@ -53,7 +53,8 @@ const BUDGET_BYTES: u64 = 64 << 20;
 pub struct Remote {
     dialer: Dialer,
     timings: Timings,
-    configured: Vec<String>,
+    /// Where the root is by the config, and by the map.
+    root_addresses: Mutex<[Vec<String>; 2]>,
     root: Arc<Root>,
     others: Mutex<HashMap<ShardId, Arc<Shard>>>,
 }
@@ -69,7 +70,22 @@ impl Remote {
         let timings = Timings::default();
         let members = Members::new(ROOT, &configured, dialer.clone(), Memory::default());
         let root = Arc::new(Root(Shard::new(members, &timings).into()));
-        Self { dialer, timings, configured, root, others: Mutex::default() }
+        let root_addresses = Mutex::new([configured, Vec::new()]);
+        Self { dialer, timings, root_addresses, root, others: Mutex::default() }
+    }
+
+    fn move_root(&self, change: impl FnOnce(&mut [Vec<String>; 2])) {
+        let mut addresses = self.root_addresses.lock();
+        change(&mut addresses);
+        let [configured, mapped] = &*addresses;
+        let mut endpoints = configured.clone();
+        endpoints.extend(mapped.iter().filter(|it| !configured.contains(it)).cloned());
+        let mut current = self.root.0.write();
+        if current.endpoints != endpoints {
+            let memory = current.members.memory.clone();
+            let members = Members::new(ROOT, &endpoints, self.dialer.clone(), memory);
+            *current = Shard::new(members, &self.timings);
+        }
     }
 
     fn other(&self, shard: &cluster::Shard) -> Arc<Shard> {
@@ -95,14 +111,11 @@ impl ShardSet for Remote {
     }
 
     fn follow_root(&self, root: &cluster::Shard) {
-        let mut endpoints = self.configured.clone();
-        endpoints.extend(root.endpoints.iter().filter(|it| !self.configured.contains(it)).cloned());
-        let mut current = self.root.0.write();
-        if current.endpoints != endpoints {
-            let memory = current.members.memory.clone();
-            let members = Members::new(ROOT, &endpoints, self.dialer.clone(), memory);
-            *current = Shard::new(members, &self.timings);
-        }
+        self.move_root(|[_, mapped]| mapped.clone_from(&root.endpoints));
+    }
+
+    fn configure_root(&self, endpoints: &[String]) {
+        self.move_root(|[configured, _]| *configured = endpoints.to_vec());
     }
 
     fn register(&self, registry: &mut Registry) {
