@@ -7,10 +7,7 @@
 **Cause.** The test was wrong. A reader waits half a second for a shared read, twice, and then [reads for itself](../../docs/design/cache.md), so that nobody can hold it up.
 With the storage nodes' links slowed to 2 MB/s, the object was read 7.5 times. The run that failed left no trace, so that this was its cause is inferred.
 
-**Fix.** A crowd that misses the bound, and has lasted half a second, is followed by another for a new object. One of eight must meet the old bound.
-A quicker one that misses it fails at once. After the slowed crowd, the next read its object 1.06 times.
-
-**Cost.** It is laxer: on a busy machine every crowd lasts that long, so sharing that failed only now and then would pass.
-The cache's own tests count shared reads exactly, on a paused clock.
+**Fix.** The test stops the clock while the crowd reads, so no read is overdue, and one crowd must meet the old bound.
+A first fix sent up to eight crowds, of which one had to. That would have passed sharing that failed now and then.
 
 **Topic:** In the tests.

@@ -1,6 +1,6 @@
 //! A popular chunk is read from storage once, and that changes no answer.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::future::join_all;
 use keelhaul_lab::one_minute::eventually;
@@ -10,7 +10,6 @@ use keelhaul_model::object::range::{Bounded, Kind};
 
 use crate::cluster::{Cluster, Plan};
 use crate::peer::{MIB, get, random_bytes, sum};
-use crate::relay::State;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p4_h_a_popular_object_is_served_from_memory_until_it_is_replaced() {
@@ -37,34 +36,26 @@ async fn p4_h_a_popular_object_is_served_from_memory_until_it_is_replaced() {
     }
 }
 
-/// A crowd waits half a second for a shared read, and then rightly reads again. So one that has read too
-/// much, and has lasted that long, shows nothing either way, and another comes for another object.
-#[tokio::test(flavor = "multi_thread")]
+/// A crowd waits half a second for a shared read, and then rightly reads again. So the clock stands still.
+#[tokio::test]
 async fn p5_e_a_crowd_shares_its_reads_and_those_who_stall_hold_nothing() {
     let (cluster, peer) = Cluster::start(Plan { cache: None, ..Plan::default() }).await;
-    cluster.relays.iter().for_each(|relay| relay.set(State::Slow(50)));
-    for name in (0..8).map(|number| number.to_string()) {
-        let body = random_bytes(8 * MIB);
-        peer.put(&name, &body).await.unwrap();
-        let shared = cluster.metric("cache_shared_bytes_total").await;
-        let missed = cluster.metric("cache_missed_bytes_total").await;
-        let began = Instant::now();
-        let downloads =
-            join_all((0..64).map(async |_| peer.start(get(&name)).await.unwrap())).await;
-        for got in join_all(downloads[32..].iter().map(|download| download.read())).await {
-            assert_eq!(sum(&got.unwrap()), sum(&body));
-        }
-        let has_shared = cluster.metric("cache_shared_bytes_total").await > shared;
-        let missed = cluster.metric("cache_missed_bytes_total").await - missed;
-        let took = began.elapsed();
-        let is_free = async || cluster.metric("memory_held_bytes").await == 0.0;
-        eventually("no page is held", is_free).await;
-        if has_shared && missed < 4.0 * body.len() as f64 {
-            return;
-        }
-        assert!(took >= Duration::from_millis(500), "{missed} bytes were read in {took:?}");
+    let body = random_bytes(8 * MIB);
+    peer.put("a", &body).await.unwrap();
+    // A paused clock skips to the next timer whenever the runtime is idle, unless a blocking task runs.
+    let (has_ended, end) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || end.recv_timeout(Duration::from_secs(60)));
+    tokio::time::pause();
+    let downloads = join_all((0..64).map(async |_| peer.start(get("a")).await.unwrap())).await;
+    for got in join_all(downloads[32..].iter().map(|download| download.read())).await {
+        assert_eq!(sum(&got.unwrap()), sum(&body));
     }
-    panic!("no crowd has shared its reads");
+    tokio::time::resume();
+    drop(has_ended);
+    assert!(cluster.metric("cache_shared_bytes_total").await > 0.0);
+    let missed = cluster.metric("cache_missed_bytes_total").await;
+    assert!(missed < 4.0 * body.len() as f64, "{missed} bytes were read");
+    eventually("no page is held", async || cluster.metric("memory_held_bytes").await == 0.0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
