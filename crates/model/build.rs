@@ -14,7 +14,7 @@ const TYPED_FIELDS: &[(&str, &[&str])] = &[
         "ColumnId",
         &[
             "Read.column",
-            "AwaitGrowth.column",
+            "Awaited.column",
             "Damage.column",
             "GroupDigest.column",
             "Inventory.column",

@@ -7,13 +7,12 @@
 **Cause.** Each followed upload keeps a request waiting at all three replicas, and a link has room for 3,072. [An earlier fix](followers-stall-beside-a-sound-upload.md) kept a sixth for uploads that have
 grown within a second, and the first script has passed since. With 2.3 s between flushes, the bug was still there: three of nine took 64, 150 and 208 ms.
 
-**Fix.** When a node's waits are scarce, a resting upload is waited for at one replica at a time.
+**Fix.** One request waits for up to 64 chunks, and the node sends a note as each grows. While a gateway has under 128 such requests open to a node, each wait is sent at once. Beyond that, waits are gathered for up to 2 ms.
 
-**What is left.** A gateway can wait for about 2,500 resting uploads for each storage node, which is thrice as many as before. Beyond that, the first flush after a rest waits its turn. One request that waits for many chunks would lift that, and was not built.
+**Other ways.** A first fix waited at one replica at a time, which only raised the limit to about 2,500 for each storage node. A request that ended at the first growth would need no notes, but every flush would send 63 other waits again.
 
-**Cost.** While waits are scarce, a replica that hangs can delay such a flush by 3 s.
+**Cost.** Among many followed uploads, a flush that comes while its wait is being gathered is noticed up to 2 ms later. Waits no longer queue by tenant, since they no longer queue.
 
-**Tests.** `p5_d_thousands_of_followed_uploads_that_rest_hold_up_none_that_grows` and `l_d_each_resting_upload_is_awaited_somewhere_though_no_node_has_waits_for_all`.
-[The script](../../testing/known-bugs/transport/resting-live-uploads-delay-a-flush.py) of what is left is expected to fail.
+**Tests.** `p5_d_thousands_of_followed_uploads_that_rest_hold_up_none_that_grows` and `l_d_each_resting_upload_is_awaited_in_a_part_of_a_links_slots`.
 
 **Topic:** In gateways and the S3 front.

@@ -56,7 +56,8 @@ impl StorageClient {
         matters: &(dyn Fn(&Extent) -> bool + Sync),
         account: &Account,
     ) -> bool {
-        let chunks = Vec::from_iter(extents.iter().filter(|it| matters(it)).flat_map(|it| it.chunk));
+        let chunks =
+            Vec::from_iter(extents.iter().filter(|it| matters(it)).flat_map(|it| it.chunk));
         for chunks in chunks.chunks(CHUNKS_PER_QUESTION) {
             if !self.are_held(standard, chunks).await {
                 return false;
@@ -130,7 +131,8 @@ impl StorageClient {
         let mut held = Vec::new().into_iter();
         if let Ok(node) = self.topology().node(node)
             && (!silence_is_yes || node.read_preference(Instant::now()) < Preference::Down)
-            && let Ok(Ok(answer)) = timeout(patience, node.call(&self.scope, find, Vec::new())).await
+            && let Ok(Ok(answer)) =
+                timeout(patience, node.call(&self.scope, find, Vec::new())).await
         {
             held = Found::decode(answer).unwrap_or_default().held.into_iter();
         }

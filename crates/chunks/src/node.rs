@@ -10,7 +10,6 @@ use bytes::Bytes;
 use keelhaul_model::chunk::Appended;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
-use keelhaul_model::limits::MAX_LINK_STREAMS;
 use keelhaul_model::{Error, ErrorKind, NodeId, Priority};
 use keelhaul_mux::{Block, ClientStream, Cooldown, Credit, Health, Latency, Open};
 use keelhaul_queue::{FairQueue, Permit};
@@ -20,7 +19,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
 use crate::link::{Link, Linker};
-use crate::live::Rests;
+use crate::live::GrowthWaits;
 use crate::scope::RequestScope;
 use crate::timers::{POLL, RECHECK, REQUEST_TIMEOUT, STALL};
 use crate::waits::Call;
@@ -37,11 +36,6 @@ const BLOCKS_PER_PERMIT: u32 = 8;
 /// share was a page or two and each byte cost twice as much to read.
 const BULK_READ_PERMITS: u32 = 48;
 const SMALL_READ_PERMITS: u32 = 128;
-
-/// Requests that wait for live uploads leave the rest of a link's slots to those that have work to do.
-const WAIT_PERMITS: u32 = MAX_LINK_STREAMS / 4 * 3;
-/// Uploads that rest leave a sixth of those to the ones that have lately grown.
-const REST_PERMITS: u32 = WAIT_PERMITS / 6 * 5;
 
 /// Trying a node again costs only a hedged read or a late copy, so its cooldowns are short.
 const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(4);
@@ -85,9 +79,7 @@ pub(crate) struct Node {
     /// A small read waits in each attempt, and can thus be hedged meanwhile.
     pub(crate) read_queue: FairQueue,
     pub(crate) write_queue: FairQueue,
-    pub(crate) wait_queue: FairQueue,
-    /// Comes before that, for an upload that has not grown for a second.
-    pub(crate) rests: Rests,
+    pub(crate) growth_waits: GrowthWaits,
     /// A bulk seal with no blocks ends work that has been done, and need not wait behind more of it.
     seal_queue: FairQueue,
     /// An append that opens a chunk keeps its place here while the node has no room for it. So every
@@ -125,8 +117,7 @@ impl Node {
             writes_in_flight: AtomicU32::new(0),
             read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
             write_queue: FairQueue::new([WRITE_PERMITS; 2]),
-            wait_queue: FairQueue::new([WAIT_PERMITS]),
-            rests: Rests::new(REST_PERMITS),
+            growth_waits: GrowthWaits::default(),
             seal_queue: FairQueue::new([WRITE_PERMITS]),
             opening_queue: FairQueue::new([WRITE_PERMITS; 2]),
             bulk_writes: Mutex::default(),

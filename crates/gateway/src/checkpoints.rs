@@ -180,8 +180,14 @@ impl<'a> Checkpoints<'a> {
                 let charge = self.call.charge_work().await;
                 *due = next_renewal(self.call);
                 let live = self.listing.as_deref_mut().map(Listing::for_checkpoint);
-                let recording =
-                    record(Saver::of(self.call), self.write, latest.clone(), live, !self.looked_up, self.is_copy);
+                let recording = record(
+                    Saver::of(self.call),
+                    self.write,
+                    latest.clone(),
+                    live,
+                    !self.looked_up,
+                    self.is_copy,
+                );
                 let recording = self
                     .call
                     .0

@@ -43,11 +43,7 @@ impl Prober {
     }
 
     /// Never returns.
-    pub(crate) async fn run(
-        &self,
-        catalog: &Catalog,
-        storage: &StorageClient,
-    ) {
+    pub(crate) async fn run(&self, catalog: &Catalog, storage: &StorageClient) {
         loop {
             self.asked.notified().await;
             let probe = self.begun.fetch_add(1, SeqCst) + 1;

@@ -21,8 +21,8 @@ use crate::next_report::NextReport;
 use crate::own_memory::OwnMemory;
 use crate::pins::Pins;
 use crate::probe::Prober;
-use crate::standing::Standing;
 use crate::relay::Relays;
+use crate::standing::Standing;
 
 pub(crate) struct Gateway {
     pub(crate) node: Node,

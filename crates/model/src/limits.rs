@@ -32,8 +32,10 @@ pub const MAX_CHUNK_BYTES: u32 = 32 << 20;
 /// The most blocks that one append or read moves on a storage link.
 pub const MAX_TRANSFER_BLOCKS: u32 = 64;
 
-/// The most requests that are open on one link to a storage node. Three quarters are for those that
-/// only wait for a live upload to grow.
+/// The most chunks whose growth one request waits for.
+pub const MAX_AWAITED_CHUNKS: usize = 64;
+
+/// The most requests that are open on one link to a storage node.
 pub const MAX_LINK_STREAMS: u32 = 4096;
 
 /// The most entries in a page of a list.

@@ -85,7 +85,12 @@ pub async fn run_as(node: Node, config: Config, shutdown: Shutdown) -> Result<()
 }
 
 /// The same, for a caller that has connected to the `catalog` too.
-pub async fn run_with(node: Node, catalog: Catalog, config: Config, shutdown: Shutdown) -> Result<(), Error> {
+pub async fn run_with(
+    node: Node,
+    catalog: Catalog,
+    config: Config,
+    shutdown: Shutdown,
+) -> Result<(), Error> {
     if config.catalog.endpoints.is_empty() {
         return Err(Error::NoCatalog);
     }

@@ -116,7 +116,11 @@ impl Catalog {
 
     /// Whether any shard but the root knows of a later revocation than `revoked_in`. It needs no root.
     /// `None` if none of them answers within `timeout`.
-    pub async fn has_a_shard_revoked_after(&self, revoked_in: u64, timeout: Duration) -> Option<bool> {
+    pub async fn has_a_shard_revoked_after(
+        &self,
+        revoked_in: u64,
+        timeout: Duration,
+    ) -> Option<bool> {
         revocation::is_any_after(&self.router, revoked_in, Instant::now() + timeout).await
     }
 

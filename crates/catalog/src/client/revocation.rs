@@ -70,7 +70,11 @@ pub(super) async fn fence(maps: &Maps, deadline: Instant) -> Result<()> {
 }
 
 /// Every range is asked, since a revocation that has failed may have reached only some.
-pub(super) async fn is_any_after(router: &Router, revoked_in: u64, deadline: Instant) -> Option<bool> {
+pub(super) async fn is_any_after(
+    router: &Router,
+    revoked_in: u64,
+    deadline: Instant,
+) -> Option<bool> {
     let (met, map) = (router.maps.met_revocation.load(SeqCst), router.maps.known());
     let ask = async |range: &KeyRange| {
         let (place, retry) = (Destination::At(&range.start), &mut Retry::until(deadline));

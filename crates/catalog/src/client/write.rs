@@ -378,7 +378,8 @@ impl Write {
             _ => None,
         };
         let mut commit = Commit::new(catalog.buckets(), bucket, &intent.position, &intent.key);
-        commit.naming = layout.map(|layout| Naming { claims, upload: intent.upload, layout, holders });
+        commit.naming =
+            layout.map(|layout| Naming { claims, upload: intent.upload, layout, holders });
         commit.patience = patience;
         let reply = commit.run(action, retry).await?;
         if let (WriteStep::Checkpoint(progress), Reply::Done(())) = (step, &reply) {

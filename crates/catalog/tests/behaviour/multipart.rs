@@ -10,8 +10,8 @@ use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::MAX_LIST_PARTS;
 use keelhaul_model::object::{CreateMultipart, ListMultiparts, PartId, Written};
 
-use crate::collection::A_WHILE;
 use crate::audits::Disks;
+use crate::collection::A_WHILE;
 use crate::harness::{BUCKET, Gateway, Upload, World, key, new_key, request};
 
 type Id = [u8; 16];

@@ -14,7 +14,7 @@ use keelhaul_model::chunk::Chunk;
 use keelhaul_model::cluster::Group;
 use tokio::time::{Instant, Sleep, sleep};
 
-use super::read::await_growth;
+use super::growth::await_growth;
 use crate::chunk::OpenChunk;
 use crate::client::StorageClient;
 use crate::node::Node;
@@ -65,7 +65,7 @@ async fn all_have(storage: &StorageClient, nodes: &[Arc<Node>], chunk: &Chunk) -
         return false;
     }
     let has_all = |size: Option<u32>| future::ready(size >= Some(chunk.size));
-    sizes(storage, nodes, chunk).all(has_all).await
+    sizes(nodes, chunk).all(has_all).await
 }
 
 /// Whether a quorum answers, of a group that a new chunk could go to.
@@ -75,18 +75,17 @@ async fn can_write(storage: &StorageClient, chunk: &Chunk) -> bool {
         return false;
     };
     let (nodes, quorum) = (topology.writers(group), topology.quorum());
-    sizes(storage, &nodes, chunk).filter_map(future::ready).take(quorum).count().await == quorum
+    sizes(&nodes, chunk).filter_map(future::ready).take(quorum).count().await == quorum
 }
 
 /// How much of `chunk` each node has, if it answers.
 fn sizes(
-    storage: &StorageClient,
     nodes: &[Arc<Node>],
     chunk: &Chunk,
 ) -> FuturesUnordered<impl Future<Output = Option<u32>>> {
     let sizes = FuturesUnordered::new();
     for node in nodes {
-        sizes.push(async move { await_growth(storage, node, chunk, 0).await.ok() });
+        sizes.push(async move { await_growth(node, chunk, 0).await.ok() });
     }
     sizes
 }

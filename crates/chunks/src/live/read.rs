@@ -8,16 +8,15 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{AwaitGrowth, Chunk, Growth, Read};
+use keelhaul_model::chunk::{Chunk, Read};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority};
+use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId};
 use keelhaul_mux::{Account, Block, Credit, Lease, Open};
 use parking_lot::Mutex;
-use prost::Message;
 use tokio::time::timeout;
 
-use super::rest::Turn;
+use super::growth::await_growth;
 use crate::client::{StorageClient, for_client};
 use crate::node::Node;
 use crate::timers::REQUEST_TIMEOUT;
@@ -45,17 +44,13 @@ impl Tail {
     /// Waits until a replica of `chunk` has the byte at `offset`, and says where its bytes end.
     pub async fn grown(&mut self, chunk: &Chunk, offset: u64) -> Result<u64, Error> {
         let storage = &self.storage.clone();
-        let turn = &Turn::default();
         let size = u32::try_from(offset - chunk.origin).unwrap_or(u32::MAX);
         let ask = |node: Arc<Node>| async move {
-            let mut resting = None;
             loop {
-                let grown = await_growth(storage, &node, chunk, size).await?;
+                let grown = await_growth(&node, chunk, size).await?;
                 if grown > size {
                     return Ok(Some(chunk.origin + u64::from(grown)));
                 }
-                drop(resting.take());
-                resting = Some(node.rests.admit(&storage.scope.context, turn).await);
             }
         };
         let mut maps = storage.shared.maps.clone();
@@ -133,21 +128,6 @@ impl Tail {
             }
         }
     }
-}
-
-/// How much of `chunk` can be read at `node`, once that is more than `size`, or after a second.
-pub(super) async fn await_growth(
-    storage: &StorageClient,
-    node: &Node,
-    chunk: &Chunk,
-    size: u32,
-) -> Result<u32, Error> {
-    let scope = storage.scope.clone().with_priority(Priority::Small);
-    let wait = AwaitGrowth { id: chunk.id, column: chunk.column_id(), size };
-    let _permit = node.wait_queue.acquire(&scope.context, 1).await;
-    let answer = node.call(&scope, Operation::AwaitGrowth(wait), Vec::new()).await?;
-    let garbled = |_| Error::new(ErrorKind::Internal, format!("{} sent a bad answer", node.name));
-    Ok(Growth::decode(answer).map_err(garbled)?.size)
 }
 
 async fn read_from(

@@ -40,7 +40,9 @@ pub(crate) fn gateway(args: &Args) -> anyhow::Result<()> {
     keep_checking(args, Role::Gateway, &config.node, |args| Ok(load_gateway(args)?.0.node));
     run(config.node.threads, async |shutdown| {
         let (node, catalog) = start(&config.node, &config.catalog, Role::Gateway).await?;
-        follow_endpoints(args, &catalog, &config.catalog, |it: keelhaul_gateway::Config| it.catalog);
+        follow_endpoints(args, &catalog, &config.catalog, |it: keelhaul_gateway::Config| {
+            it.catalog
+        });
         let front = match front {
             Some(it) => {
                 Some(Front::start(it, node.clone(), config.node.threads, shutdown.clone()).await?)
@@ -77,7 +79,9 @@ pub(crate) fn storage(args: &Args) -> anyhow::Result<()> {
     run(config.node.threads, async |shutdown| {
         let node = Node::start(&config.node, Role::Storage).await?;
         let catalog = Catalog::connect(config.catalog.endpoints.clone(), &node.client_tls());
-        follow_endpoints(args, &catalog, &config.catalog, |it: keelhaul_storage::Config| it.catalog);
+        follow_endpoints(args, &catalog, &config.catalog, |it: keelhaul_storage::Config| {
+            it.catalog
+        });
         Ok(keelhaul_storage::run_with(node, catalog, config, shutdown).await?)
     })
 }

@@ -137,7 +137,11 @@ async fn save(
     let last = send(&mut writer, &pieces, account).await?;
     let body =
         Body { sum, layout: writer.finish(last, sum).await?, metadata, tag: None, copied_from: 0 };
-    Saver { gateway, context: &context, account }.check(body).await?.commit(&write, || false).await?;
+    Saver { gateway, context: &context, account }
+        .check(body)
+        .await?
+        .commit(&write, || false)
+        .await?;
     Ok(())
 }
 

@@ -234,5 +234,7 @@ fn explain(lease: Lease) -> String {
         Lease::Island => "not heard from half of the storage nodes",
     };
     let seconds = lease.limit().as_secs();
-    format!("this gateway has {silence} for {seconds} s, so it may have missed a recovery or a revocation")
+    format!(
+        "this gateway has {silence} for {seconds} s, so it may have missed a recovery or a revocation"
+    )
 }

@@ -30,7 +30,8 @@ pub(super) async fn ask(storage: &StorageClient, map: &ClusterMap, wanted: Share
         let id = all[at].id;
         async move { (at, storage.vouch(id, map.policy.revoked_in).await) }
     };
-    let mut answers = pin!(stream::iter(0..all.len()).map(vouch).buffer_unordered(PARALLEL_QUESTIONS));
+    let mut answers =
+        pin!(stream::iter(0..all.len()).map(vouch).buffer_unordered(PARALLEL_QUESTIONS));
     let (mut heard, mut dates, mut is_map_stale) = (Vec::new(), Vec::new(), false);
     let (mut deadline, mut suffices) = (Instant::now() + PEER_TIMEOUT, false);
     while let Ok(Some((at, answer))) = timeout_at(deadline, answers.next()).await {

@@ -6,6 +6,7 @@ mod bad_input;
 mod cache;
 mod cluster;
 mod fence;
+mod growth;
 mod live;
 mod operations;
 mod overload;

@@ -213,7 +213,8 @@ async fn o_29_a_resting_upload_renews_its_checkpoint_as_often_as_abandon_after_n
     let is_renewed_twice = async || {
         upload.send(&random_bytes(BLOCK_SIZE)).await;
         checkpoint(&upload).await.unwrap();
-        let renewal = async || tokio::time::timeout(Duration::from_secs(5), next_checkpoint(&upload)).await;
+        let renewal =
+            async || tokio::time::timeout(Duration::from_secs(5), next_checkpoint(&upload)).await;
         renewal().await.is_ok() && renewal().await.is_ok()
     };
     eventually("it is renewed while it rests", is_renewed_twice).await;

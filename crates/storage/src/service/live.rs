@@ -6,11 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use keelhaul_model::checksum::BlockPosition;
-use keelhaul_model::chunk::{Append, AwaitGrowth, Growth, Read};
-use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
-use keelhaul_model::{Error, Priority};
-use keelhaul_mux::ServerStream;
+use keelhaul_model::chunk::{Append, AwaitGrowth, Grown, Growth, Read};
+use keelhaul_model::limits::{MAX_AWAITED_CHUNKS, MAX_TRANSFER_BLOCKS};
+use keelhaul_model::{Error, ErrorKind, Priority};
+use keelhaul_mux::{MAX_NOTE, ServerStream};
 use keelhaul_queue::RequestContext;
 use parking_lot::Mutex;
 use prost::Message;
@@ -77,24 +79,44 @@ impl StorageService {
 
     pub(super) async fn await_growth(
         &self,
-        known: AwaitGrowth,
+        AwaitGrowth { chunks }: AwaitGrowth,
         stream: &ServerStream,
     ) -> Result<Bytes, Error> {
-        let watcher = self.watchers.watch(known.id.try_into()?);
-        let (mut time_up, mut is_last) = (pin!(sleep(LONGEST_WAIT)), false);
-        loop {
-            let grown = watcher.grown.notified();
-            let size = self.store.readable_size(known.column, watcher.key);
-            if size > known.size || is_last {
-                return Ok(Growth { size }.encode_to_vec().into());
-            }
-            tokio::select! {
-                biased;
-                () = grown => {}
-                () = &mut time_up => is_last = true,
-                error = stream.closed() => return Err(cancelled(error)),
-            }
+        if chunks.len() > MAX_AWAITED_CHUNKS {
+            return Err(Error::new(ErrorKind::Invalid, "too many chunks for one wait"));
         }
+        let keys =
+            chunks.iter().map(|it| it.id.try_into()).collect::<Result<Vec<ChunkKey>, _>>()?;
+        let now = |at: usize| Grown {
+            place: at as u32,
+            size: self.store.readable_size(chunks[at].column, keys[at]),
+        };
+        let grown = async |at: usize| {
+            let watcher = self.watchers.watch(keys[at]);
+            loop {
+                let (woken, found) = (watcher.grown.notified(), now(at));
+                if found.size > chunks[at].size {
+                    return found;
+                }
+                woken.await;
+            }
+        };
+        let waits = FuturesUnordered::from_iter((0..chunks.len()).map(grown));
+        let mut waits =
+            pin!(waits.ready_chunks(MAX_AWAITED_CHUNKS).take_until(sleep(LONGEST_WAIT)));
+        let mut growth = Growth::default();
+        while let Some(more) = tokio::select! {
+            biased;
+            more = waits.next() => more,
+            error = stream.closed() => return Err(cancelled(error)),
+        } {
+            growth.chunks.extend(more);
+            if growth.chunks.len() == chunks.len() || growth.encoded_len() > MAX_NOTE {
+                break;
+            }
+            stream.send_note(growth.encode_to_vec().into());
+        }
+        Ok(Growth { chunks: (0..chunks.len()).map(now).collect() }.encode_to_vec().into())
     }
 
     pub(super) async fn read_open(

@@ -86,7 +86,11 @@ impl GroupAudit {
     }
 
     /// Turns back every write that the predecessors of the `started` processes took part in.
-    async fn fence(&mut self, keeper: &Keeper, started: &BTreeMap<NodeId, u64>) -> Result<(), Error> {
+    async fn fence(
+        &mut self,
+        keeper: &Keeper,
+        started: &BTreeMap<NodeId, u64>,
+    ) -> Result<(), Error> {
         if started.iter().any(|(node, incarnation)| self.fenced.get(node) != Some(incarnation)) {
             let map = keeper.renew_map().await?;
             keeper.catalog.raise_audit_fence(&map).await?;

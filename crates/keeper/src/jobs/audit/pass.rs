@@ -170,8 +170,7 @@ impl<'a> Pass<'a> {
         let remaining = place.scans.as_ref()?.values().cloned().map(KeySpan::from).collect();
         let (incarnations, kinds_done) = (self.incarnations.clone(), place.kinds_done);
         let checked_chunks = self.keeper.pass_progress.lock().map_or(0, |it| it.checked_chunks);
-        let place =
-            AuditPlace { incarnations, kinds_done, remaining, checked_chunks };
+        let place = AuditPlace { incarnations, kinds_done, remaining, checked_chunks };
         self.findings.is_empty().then_some(place)
     }
 

@@ -1,0 +1,38 @@
+//! One wait at a storage node for the growth of many chunks.
+
+use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{AwaitGrowth, Awaited, Growth, Request};
+use keelhaul_model::limits::MAX_AWAITED_CHUNKS;
+use keelhaul_model::{ErrorKind, NodeId, Priority};
+use keelhaul_mux::{Credit, Open};
+use prost::Message;
+
+use crate::cluster::{Cluster, Plan};
+use crate::peer::{kind, random_bytes};
+
+const SIZE: u32 = 100_000;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn l_d_one_wait_tells_of_each_chunk_however_many_have_grown() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    peer.put("a", &random_bytes(SIZE as usize)).await.unwrap();
+    let (chunk, storage) = (cluster.chunks("a").await[0], cluster.storage().await);
+    let node = NodeId(u32::from(!cluster.has(0, &chunk).await));
+    let wait = async |grown: usize, all: usize| {
+        let known = |at| if at < grown { 0 } else { SIZE };
+        let awaited = |at| Awaited { id: chunk.id, column: chunk.column_id(), size: known(at) };
+        let wait = Operation::AwaitGrowth(AwaitGrowth { chunks: (0..all).map(awaited).collect() });
+        let request = Request { operation: Some(wait), ..Request::default() }.encode_to_vec();
+        let open =
+            Open { end: Some(Default::default()), credit: Credit::None, ..Open::new(request) };
+        let stream = storage.open(node, Priority::Small, open).await.unwrap();
+        stream.answer().await.map(|it| Growth::decode(it).unwrap().chunks).map_err(kind)
+    };
+    // No note has room for the second.
+    for grown in [2, MAX_AWAITED_CHUNKS - 1, MAX_AWAITED_CHUNKS] {
+        let told = wait(grown, MAX_AWAITED_CHUNKS).await.unwrap();
+        let told = told.iter().map(|it| (it.place as usize, it.size));
+        assert!(told.eq((0..MAX_AWAITED_CHUNKS).map(|at| (at, SIZE))));
+    }
+    assert_eq!(wait(0, MAX_AWAITED_CHUNKS + 1).await, Err(ErrorKind::Invalid));
+}
