@@ -38,6 +38,7 @@
 ### Failure, repair and collection
 
 - [Each connection is assigned a gateway, and returns to it](assigning-gateways.md). Random choice left the fullest gateway at 1.3 times the mean.
+- [The audit uses only its fence, and chunks are committed in one place](audit-by-its-fence-alone.md). Why the audit waits for no gateway.
 - [The keeper keeps checking that the disks have every chunk that the catalog names](audit-of-the-disks.md). 200 of 300 objects were unreadable while the cluster called itself healthy.
 - [A rebuild reads from its least busy sources](busy-sources.md). Each step waited for the slowest of six fixed sources.
 - [Small operations go to the connections that answer quickly](choosing-a-connection.md). Ejection missed noisy machines, and let slow downloads fill the other connections.
@@ -49,6 +50,7 @@
 - [When failure domains change, copies move until they are apart](failure-domains.md). Losing one rack had lost objects.
 - [The keeper reads a name's records once in a pass, however much garbage it has](fair-collection.md). One upload whose parts were sent twice had stopped all collection.
 - [Orphaned chunks are found with a Bloom filter of the catalog](finding-orphans.md). Asking about each chunk would add three reads to every write.
+- [One state machine says whether a gateway may serve](gateway-standing.md). How a gateway decides to serve, and why any shard is enough.
 - [A storage node that is removed while it is dead counts as an empty disk](giving-up-dead-nodes.md). Two dead nodes could never be removed.
 - [The health report reads every key range, and compares storage nodes' epochs with the map](health-by-observation.md). A shard that had been made anew passed for healthy.
 - [The health report is made afresh for each request](health-report.md). Scripts wipe the next node as soon as they see "healthy".
@@ -267,6 +269,7 @@
 - [The access log hid requests, and showed no gap](bugs/access-log-hid-requests.md).
 - [Transfers outlasted their URL, and strangers displaced signed clients](bugs/access-outlasts-a-url.md).
 - [A change of a bucket's settings stayed half made, or undid a later one](bugs/change-of-settings-was-left-half-made.md).
+- [Resting uploads were given up under a short `abandon_after`](bugs/checkpoints-outlast-a-short-abandon-after.md).
 - [A completion that lost to an abort was told that parts were missing](bugs/completion-is-told-of-missing-parts-after-an-abort.md).
 - [A completion kept the memory for its parts through its commit](bugs/completion-keeps-memory-through-its-commit.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
@@ -303,6 +306,7 @@
 - [Uploads failed because a full storage node refused their gateway's second link](bugs/full-node-refuses-a-link.md). A storage node that refuses a link as busy is not down.
 - [A gateway stayed in doubt until the root returned](bugs/gateway-stays-in-doubt-until-the-root-returns.md).
 - [A gateway that lacked a shard kept its transfers, and ignored quotas](bugs/gateway-that-lacks-a-shard-keeps-its-transfers.md).
+- [A gateway that slept while the root moved never found it](bugs/gateway-that-slept-never-finds-the-root.md).
 - [A gateway's resident memory passed its budget](bugs/gateways-program-is-outside-its-budget.md).
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
 - [A hung live upload hid its saved replacement](bugs/hung-live-upload-hides-its-saved-replacement.md).

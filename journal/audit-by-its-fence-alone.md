@@ -23,6 +23,10 @@ The five paths also made different checks. Only a put asked for known holes and 
 
 Silence counts as no, and only a group's members count, as for a seal. So an upload fails, and its unrecorded bytes are sent again, if a second node of its group is down when it meets the fence.
 
+A first version asked by whatever map the gateway had. The test of [nodes that went before a late commit](bugs/nodes-go-before-a-late-commit.md) showed the hole: nodes that only
+the keeper cannot reach would vouch for a chunk, and then be let go. Always reading the map would fail every write of a gateway that had lost the root just before an audit. So the fence has
+the sum of the groups' epochs, and a gateway reads the map only if its own sum differs.
+
 ## What it costs
 
 An upload that spans a storage node's start pays one command that is turned back, and one small request to each node of the group, for each chunk until it ends. Others pay nothing.

@@ -7,7 +7,8 @@
 **Cause.** The test was wrong. A reader waits half a second for a shared read, twice, and then [reads for itself](../../docs/design/cache.md), so that nobody can hold it up.
 With the storage nodes' links slowed to 2 MB/s, the object was read 7.5 times. The run that failed left no trace, so that this was its cause is inferred.
 
-**Fix.** The test stops the clock while the crowd reads, so no read is overdue, and one crowd must meet the old bound.
+**Fix.** The test pauses the clock while the crowd reads, and steps it at a tenth of its speed at most. One crowd must meet the old bound.
+With the clock quite still, the crowd sometimes stalled, probably in the gateway's queue for its cores, which a timer refills.
 A first fix sent up to eight crowds, of which one had to. That would have passed sharing that failed now and then.
 
 **Topic:** In the tests.

@@ -20,4 +20,6 @@ seconds, and all 200 objects read back.
 **Cost.** With two storage nodes and a gateway down, `apply` waits, and names the gateway, until
 that is back or has been removed, or the nodes are given up.
 
+**Since then,** [the audit's fence](../audit-by-its-fence-alone.md) has replaced the wait, and that test.
+
 **Topic:** In the keeper and storage.

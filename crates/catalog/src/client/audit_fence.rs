@@ -10,12 +10,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keelhaul_model::chunk::{Extent, Layout, UploadId};
 use keelhaul_model::cluster::ClusterMap;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::router::Router;
 use crate::Result;
 use crate::format::commands::{Action, Claim, SetAuditFence};
 use crate::format::guard::{AuditFence, Guard};
+use crate::map::Maps;
 use crate::map::routes::Range;
+use crate::shard::retry::Retry;
+use crate::timers::SILENT_AFTER;
 use crate::transport::Proof;
 
 /// More lets an audit begin sooner, and loads more shards at once.
@@ -52,10 +56,14 @@ async fn set(
     map: &ClusterMap,
     lost: Option<AuditFence>,
 ) -> Result<()> {
-    let fence = AuditFence { epoch: map.epoch.0 };
+    let fence = AuditFence { epoch: map.epoch.0, groups: groups_of(map) };
     let set = Action::SetAuditFence(SetAuditFence { fence, lost });
     // The audit is needed most while storage nodes are down.
     router.execute_in(&range.with(Proof::None), set).await?.is_done().map(drop)
+}
+
+fn groups_of(map: &ClusterMap) -> u64 {
+    map.groups.iter().fold(0, |sum, group| sum.wrapping_add(group.epoch.0))
 }
 
 /// The storage nodes, as a write that has met the audit's fence asks them.
@@ -124,7 +132,13 @@ impl Naming<'_> {
     }
 
     /// Whether it may pass the fence that has just turned it back.
-    pub(super) async fn is_sound(self) -> bool {
+    pub(super) async fn is_sound(self, fence: AuditFence, maps: &Maps) -> bool {
+        // The word of a node that has left a group must not count, since the audit may let it go.
+        let map = maps.known();
+        let is_stale = map.epoch.0 < fence.epoch && groups_of(&map) != fence.groups;
+        if is_stale && maps.load(&mut Retry::until(Instant::now() + SILENT_AFTER)).await.is_err() {
+            return false;
+        }
         self.holders.have(&self.layout.extents, &|extent| self.is_new(extent)).await
     }
 

@@ -12,7 +12,7 @@ use super::audit_fence::Naming;
 use super::buckets::{Buckets, Known};
 use super::router::{Destination, MoveWait, Router};
 use crate::format::commands::Action;
-use crate::format::guard::Claim;
+use crate::format::guard::{AuditFence, Claim};
 use crate::format::keys::NamePosition;
 use crate::format::records::Receipt;
 use crate::format::replies::Reply;
@@ -84,7 +84,7 @@ impl<'a> Commit<'a, '_> {
             ..Course::default()
         };
         let (place, mut wait) = (Destination::At(self.position.as_bytes()), MoveWait::default());
-        let (mut failure, mut met_fence) = (None, 0);
+        let (mut failure, mut met_fence, maps) = (None, 0, &*self.buckets.router.maps);
         loop {
             let outcome = match failure.take() {
                 Some(error) => Err(error),
@@ -97,8 +97,10 @@ impl<'a> Commit<'a, '_> {
             match course.decide(outcome, is_nearly_due) {
                 Next::End(result) => return result.map_err(|error| retry.failure(error)),
                 Next::Resend => {}
-                Next::MeetFence(epoch) => match self.naming {
-                    Some(naming) if Box::pin(naming.is_sound()).await => met_fence = epoch,
+                Next::MeetFence(fence) => match self.naming {
+                    Some(naming) if Box::pin(naming.is_sound(fence, maps)).await => {
+                        met_fence = fence.epoch
+                    }
                     _ => failure = Some(Error::Superseded),
                 },
                 Next::SettleClosure => {
@@ -183,8 +185,8 @@ enum Next {
     End(Result<Reply>),
     /// The attempt got no answer, and has paused already.
     Resend,
-    /// Look for the chunks on the storage nodes, and resend past the audit's fence of this epoch.
-    MeetFence(u64),
+    /// Look for the chunks on the storage nodes, and resend past this fence of the audit's.
+    MeetFence(AuditFence),
     /// Finish the delete that has closed the bucket, or lift the closure, and resend.
     SettleClosure,
     /// Fail because the bucket has this generation, and say when the key was last refused.
@@ -206,7 +208,7 @@ impl Course {
             // The key was looked up once more, since the bucket may have been open before it went.
             Ok(Reply::Closed(())) if is_gone => Next::End(Err(Error::BucketNotFound)),
             Ok(Reply::Closed(())) => Next::SettleClosure,
-            Ok(Reply::BehindFence(epoch)) => Next::MeetFence(epoch),
+            Ok(Reply::BehindFence(fence)) => Next::MeetFence(fence),
             Ok(Reply::Overtaken(size)) if self.is_patient => match self.successor.replace(size) {
                 Some(before) if before == size && is_nearly_due => {
                     Next::End(Err(Error::Superseded))
@@ -238,7 +240,11 @@ mod tests {
         let mut course = Course::default();
         assert_eq!(course.decide(CLOSED, false), Next::SettleClosure);
         course.is_gone = true;
-        assert_eq!(course.decide(Ok(Some(Reply::BehindFence(3))), false), Next::MeetFence(3));
+        let fence = AuditFence::default();
+        assert_eq!(
+            course.decide(Ok(Some(Reply::BehindFence(fence))), false),
+            Next::MeetFence(fence)
+        );
         assert_eq!(course.decide(CLOSED, false), Next::SettleClosure);
         course.is_gone = true;
         assert_eq!(course.decide(Ok(None), false), Next::Resend);

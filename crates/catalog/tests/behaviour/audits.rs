@@ -4,8 +4,9 @@ use futures::future::BoxFuture;
 use keelhaul_catalog::transport::ShardSet;
 use keelhaul_catalog::{Body, Error, Holders};
 use keelhaul_lab::one_minute::eventually_some;
+use keelhaul_model::Epoch;
 use keelhaul_model::chunk::Extent;
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, Group};
 use parking_lot::Mutex;
 
 use crate::harness::{Gateway, Upload, World, attempt, key};
@@ -129,4 +130,22 @@ async fn a_fence_whose_map_was_lost_is_replaced() {
     assert_eq!(gateway.put("a", key("k"), "bytes").await, Err(Error::Superseded));
     keeper.mend_audit_fence(&map).await.unwrap();
     gateway.put("a", key("k"), "bytes").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_a_write_that_meets_the_fence_needs_the_root_only_if_a_group_has_changed() {
+    let world = World::start().await;
+    let (keeper, gateway) = (world.gateway(), world.gateway_that_never_polls());
+    for (name, changes_a_group) in [("same", false), ("changed", true)] {
+        let upload = gateway.upload(name, key("k"), "bytes").await;
+        if changes_a_group {
+            let mut next = ClusterMap::clone(&keeper.refresh_map().await.unwrap());
+            next.groups.push(Group { epoch: Epoch(1), ..Group::default() });
+            keeper.update_map(next).await.unwrap();
+        }
+        audit(&keeper).await;
+        Disks::default().commit(upload).await.unwrap();
+        let has_read_the_map = gateway.map().await.epoch == keeper.map().await.epoch;
+        assert_eq!(has_read_the_map, changes_a_group);
+    }
 }

@@ -36,22 +36,43 @@ async fn p4_h_a_popular_object_is_served_from_memory_until_it_is_replaced() {
     }
 }
 
-/// A crowd waits half a second for a shared read, and then rightly reads again. So the clock stands still.
+/// Pauses the clock during `work`, and gives it a millisecond for each ten that really pass. The gateway's
+/// queue for its cores needs those ticks.
+async fn in_slow_motion<T>(work: impl Future<Output = T>) -> T {
+    // A paused clock skips to the next timer whenever the runtime is idle, unless a blocking task runs.
+    let (tick, mut ticks) = tokio::sync::mpsc::channel(1);
+    tokio::task::spawn_blocking(move || {
+        while tick.blocking_send(()).is_ok() {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    });
+    tokio::time::pause();
+    let mut work = std::pin::pin!(work);
+    loop {
+        tokio::select! {
+            output = &mut work => {
+                tokio::time::resume();
+                return output;
+            }
+            _ = ticks.recv() => tokio::time::advance(Duration::from_millis(1)).await,
+        }
+    }
+}
+
+/// A crowd waits half a second for a shared read, and then rightly reads again. So the test holds the clock back.
 #[tokio::test]
 async fn p5_e_a_crowd_shares_its_reads_and_those_who_stall_hold_nothing() {
     let (cluster, peer) = Cluster::start(Plan { cache: None, ..Plan::default() }).await;
     let body = random_bytes(8 * MIB);
     peer.put("a", &body).await.unwrap();
-    // A paused clock skips to the next timer whenever the runtime is idle, unless a blocking task runs.
-    let (has_ended, end) = std::sync::mpsc::channel::<()>();
-    tokio::task::spawn_blocking(move || end.recv_timeout(Duration::from_secs(60)));
-    tokio::time::pause();
-    let downloads = join_all((0..64).map(async |_| peer.start(get("a")).await.unwrap())).await;
-    for got in join_all(downloads[32..].iter().map(|download| download.read())).await {
-        assert_eq!(sum(&got.unwrap()), sum(&body));
-    }
-    tokio::time::resume();
-    drop(has_ended);
+    let crowd = async {
+        let downloads = join_all((0..64).map(async |_| peer.start(get("a")).await.unwrap())).await;
+        for got in join_all(downloads[32..].iter().map(|download| download.read())).await {
+            assert_eq!(sum(&got.unwrap()), sum(&body));
+        }
+        downloads
+    };
+    let _stalled = in_slow_motion(crowd).await;
     assert!(cluster.metric("cache_shared_bytes_total").await > 0.0);
     let missed = cluster.metric("cache_missed_bytes_total").await;
     assert!(missed < 4.0 * body.len() as f64, "{missed} bytes were read");

@@ -84,6 +84,9 @@ pub struct AuditFence {
     /// Of a cluster map that was made after the disks may have been lost.
     #[prost(uint64, tag = "1")]
     pub epoch: u64,
+    /// The sum of the epochs of that map's groups. An earlier map with the same sum has the same groups.
+    #[prost(uint64, tag = "3")]
+    pub groups: u64,
 }
 
 /// What an [`AuditFence`] judges a step's chunks by.

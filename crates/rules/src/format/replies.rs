@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_model::chunk::UploadId;
 use prost::{Message, Oneof};
 
-use super::guard::Departure;
+use super::guard::{AuditFence, Departure};
 use super::records::{Bucket, Progress, Receipt};
 use crate::{Error, Result};
 
@@ -37,10 +37,10 @@ pub enum Reply {
     /// So many records were removed.
     #[prost(uint64, tag = "9")]
     Removed(u64),
-    /// The step may have been sent before the audit's fence of this epoch was raised, by a gateway
-    /// that has died or given up since. Nothing changed. One that still waits sends it again.
-    #[prost(uint64, tag = "10")]
-    BehindFence(u64),
+    /// The step's new chunks may have been lost before this fence was raised. Nothing changed. The sender
+    /// asks the storage nodes for them, and sends it again.
+    #[prost(message, tag = "10")]
+    BehindFence(AuditFence),
     /// The sender checked its client's token before this revocation. Nothing changed.
     #[prost(uint64, tag = "11")]
     BehindRevocation(u64),

@@ -111,7 +111,7 @@ pub(super) fn step(view: &mut View<'_>, Write { intent, step, claim }: Write) ->
     if let Some((fence, claim)) = view.guard.audit_fence.zip(claim)
         && !fence.admits(claim)
     {
-        return Ok(Reply::BehindFence(fence.epoch));
+        return Ok(Reply::BehindFence(fence));
     }
     let had_record = state.record.is_some();
     let receipt = match step {
