@@ -12,7 +12,7 @@ Java's blocking clients get `100 Continue` in place of the early answer, unless 
 For AWS's other SDKs, and behind a proxy, an early answer that would lack its id ends in `InternalError`. The SDK retries, and its key's result comes at once, with every header.
 boto3 does not say in its first attempt whether it will retry, so with retries off it gets that error for a copy that is saved.
 
-**What is left.** Clients that mark no retries, and the SDK for C++, still get no version id. Their retry would be another long copy. Interim answers make [Java's Netty
+**What was left, until [aliases](../copy-aliases.md) replaced both of those.** Clients that mark no retries, and the SDK for C++, still get no version id. Their retry would be another long copy. Interim answers make [Java's Netty
 client](real-s3-clients-misread-the-front.md) return wrong bytes, and do not restart Go's timeout. Silence would fail every copy that
 outlasts a client's patience. The SDKs' model has the id only in a header.
 

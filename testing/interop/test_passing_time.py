@@ -41,19 +41,15 @@ class PassingTime(RawCase):
         source = {"CopySource": self.at("a")}
         kept = {"Bucket": f"{self.bucket}-versions", "Key": "a"}
         self.s3.create_bucket(Bucket=kept["Bucket"], ObjectLockEnabledForBucket=True)
-        # Behind a proxy, a copy is answered early.
-        s3.meta.events.register("before-send", lambda request, **_: request.headers.update(Via="a"))
-        direct = self.front.client(read_timeout=14)
-        retrying, proxied = (
-            self.front.client(read_timeout=14, retries={}),
-            kept | {"Key": "proxied"},
-        )
-        retrying.meta.events.register(
-            "before-send", lambda request, **_: request.headers.update(Via="a")
-        )
+
+        def unmark(request, **_):
+            del request.headers["amz-sdk-invocation-id"]
+
+        unmarked, plain = self.front.client(read_timeout=14), kept | {"Key": "plain"}
+        unmarked.meta.events.register("before-send", unmark)
         with ThreadPoolExecutor(8) as pool, paused("gateway"):
-            retried = pool.submit(retrying.copy_object, **proxied, **source)
-            version = pool.submit(direct.copy_object, **kept, **source)
+            once = pool.submit(unmarked.copy_object, **plain, **source)
+            version = pool.submit(s3.copy_object, **kept, **source)
             copied = pool.submit(s3.copy_object, **self.at("b"), **source)
             others = [
                 pool.submit(s3.upload_part_copy, **part, **source),
@@ -75,8 +71,8 @@ class PassingTime(RawCase):
         # Without this word, `object_store` takes the copy for saved, and its rename loses the source.
         self.assertRaisesRegex(ClientError, "InternalError", refused.result)
         self.assertEqual(version.result().get("VersionId"), s3.head_object(**kept)["VersionId"])
-        given = retried.result().get("VersionId")
-        versions = s3.list_object_versions(Bucket=kept["Bucket"], Prefix="proxied")["Versions"]
+        given = once.result().get("VersionId")
+        versions = s3.list_object_versions(Bucket=kept["Bucket"], Prefix="plain")["Versions"]
         self.assertEqual([given], [it["VersionId"] for it in versions])
         # Some clients take any 200 for the success of a change of tags.
         self.assert_error(missing.result(), 404, "NoSuchKey")

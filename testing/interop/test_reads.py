@@ -110,3 +110,30 @@ class Reads(RawCase):
             answer = exchange("PUT", request.url, b"", dict(request.headers))
             self.assertEqual(answer.headers["x-amz-copy-source-version-id"], version)
             self.s3.delete_object(**at)
+
+    def test_the_id_of_a_copy_selects_it_for_all_its_life_and_no_other(self):
+        def ids(**options):
+            page = self.s3.list_object_versions(Bucket=self.bucket, Prefix="b", **options)
+            return [it["VersionId"] for it in page["Versions"]]
+
+        self.keep_versions()
+        self.put("a", b"film")
+        at, first = self.at("b"), self.put("b", b"first")["VersionId"]
+        copy = self.s3.copy_object(**at, CopySource=self.at("a"))["VersionId"]
+        self.assertEqual(self.s3.delete_object_tagging(**at)["VersionId"], copy)
+        again = self.s3.copy_object(**at, CopySource=at, MetadataDirective="REPLACE")
+        self.assertEqual(again["CopySourceVersionId"], copy)
+        # More than one read of the catalog passes over.
+        newer = [self.put("b", b"newer")["VersionId"] for _ in range(70)]
+        self.assertEqual(ids(), [*newer[::-1], again["VersionId"], copy, first])
+        self.assertEqual(ids(KeyMarker="b", VersionIdMarker=copy), [first])
+        self.assertEqual(self.s3.head_object(**at, VersionId=copy)["VersionId"], copy)
+        self.assertEqual(self.read("b", VersionId=copy), b"film")
+        url = f"kh://{self.bucket}/b"
+        self.assertEqual(self.tool("keelhaul", "cat", url, "--version", copy), "film")
+        self.tool("keelhaul", "undo", url, "--version", copy)
+        self.assertEqual((self.read("b"), ids().count(copy)), (b"film", 1))
+        self.s3.delete_object(**at, VersionId=copy)
+        self.assertEqual((len(ids()), copy in ids()), (73, False))
+        with self.refused(404, "NoSuchVersion"):
+            self.read("b", VersionId=copy)

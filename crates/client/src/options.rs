@@ -110,6 +110,9 @@ pub struct CopyOptions {
     /// For a caller that works out `metadata` or `source_condition` from what it has read: a digest
     /// of what it was asked to do. Calls that share a `key` must agree in this, and not in those.
     pub purpose: Option<u64>,
+    /// For a caller that must name the new version before it is saved: a random number from 2^62 up to
+    /// 2^63, which selects that version as its id does.
+    pub alias: Option<u64>,
     /// As in [`PutOptions`].
     pub retention: Option<Retention>,
 }

@@ -103,6 +103,7 @@ impl Client {
                 metadata: options.metadata.clone(),
                 source_bucket: source_bucket.to_owned(),
                 source_name: source_name.to_owned(),
+                alias: options.alias.unwrap_or(0),
                 source_condition: options.source_condition.map(Condition::to_wire),
                 based_on: options.based_on,
                 tag: options.tag.clone(),

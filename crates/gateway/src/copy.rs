@@ -26,8 +26,7 @@ const TELL_EVERY: Duration = Duration::from_millis(250);
 
 pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
     let session = call.session;
-    validate::metadata(copy.metadata.as_ref())?;
-    validate::tag(copy.tag.as_ref())?;
+    check(&copy)?;
     let source_bucket = session.object(Verb::Read, &copy.source_bucket, &copy.source_name)?;
     let (name, condition) = (copy.source_name.as_str(), copy.source_condition);
     let bucket = session.object(Verb::Write, &copy.bucket, &copy.name)?;
@@ -44,6 +43,7 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
             version_id: copy.source_version_id,
             condition,
             purpose: copy.purpose,
+            alias: copy.alias,
         }),
         based_on: None,
         retention: call.retention(&copy.bucket, copy.retention.as_deref())?,
@@ -85,13 +85,19 @@ pub(crate) async fn copy(call: Call<'_>, copy: Copy) -> Answer {
                 rewritten = rewrite(call, &write, id, layout, sum) => rewritten?,
                 error = reading.keep(call) => return Err(error),
             };
-            let copied_from = if info.versioned { info.id() } else { 0 };
+            let copied_from = if info.versioned { info.alias_or_id() } else { 0 };
             let (metadata, tag) = (copy.metadata.or(info.metadata), copy.tag.or(info.tag));
             let body = Body { sum, layout, metadata, tag, copied_from };
             Saver::of(call).check(body).await?.commit(&write, || true).await?
         }
     };
     Ok(encode(&write.describe(written)))
+}
+
+fn check(copy: &Copy) -> Result<(), Error> {
+    validate::metadata(copy.metadata.as_ref())?;
+    validate::tag(copy.tag.as_ref())?;
+    validate::alias(copy.alias)
 }
 
 async fn find(

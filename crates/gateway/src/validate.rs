@@ -22,6 +22,11 @@ pub(crate) fn object_name(name: &str) -> Result<(), Error> {
     at_most("the object's name", name.len(), MAX_NAME_BYTES)
 }
 
+pub(crate) fn alias(alias: u64) -> Result<(), Error> {
+    let is_valid = alias == 0 || keelhaul_model::limits::ALIASES.contains(&alias);
+    if is_valid { Ok(()) } else { Err(invalid("an alias is at least 2^62, and less than 2^63")) }
+}
+
 pub(crate) fn object_size(size: u64) -> Result<(), Error> {
     if size > MAX_OBJECT_BYTES { Err(invalid("an object may not exceed 1 TiB")) } else { Ok(()) }
 }

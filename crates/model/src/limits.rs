@@ -79,6 +79,9 @@ pub const MAX_BUCKET_NAMES: u64 = 100_000;
 /// No object has this version, or a higher one.
 pub const NO_VERSION: u64 = 1 << 63;
 
+/// The numbers that a copy may choose as its alias (O-139). No version's own number gets this high.
+pub const ALIASES: std::ops::Range<u64> = 1 << 62..NO_VERSION;
+
 /// The name under which whoever manages a bucket may leave receipts (O-43).
 pub const SETTINGS_NAME: &str = "?settings";
 

@@ -17,11 +17,29 @@ impl ObjectInfo {
         if self.first_version == 0 { self.version } else { self.first_version }
     }
 
+    /// The number that the copy which made it has chosen for it (O-139).
+    pub fn alias(&self) -> Option<u64> {
+        self.past.as_ref().map(|past| past.alias).filter(|alias| *alias != 0)
+    }
+
+    /// Gives it an [`alias`](Self::alias), unless that is 0.
+    pub fn set_alias(&mut self, alias: u64) {
+        if alias != 0 {
+            self.past.get_or_insert_default().alias = alias;
+        }
+    }
+
+    /// The id by which its writer knows it.
+    pub fn alias_or_id(&self) -> u64 {
+        self.alias().unwrap_or(self.id())
+    }
+
     /// Whether a request that names the version `number` means this one.
     pub fn answers_to(&self, number: u64) -> bool {
         let mut earlier = self.past.iter().flat_map(|past| &past.numbers);
         number == self.version
             || number == self.id()
+            || Some(number) == self.alias()
             || earlier.any(|run| (run.first..=run.last).contains(&number))
     }
 

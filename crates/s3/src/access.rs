@@ -319,7 +319,7 @@ impl S3Access for Access {
             request.extensions_mut().insert(admitted);
         }
         if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
-            keep_alive.note_operation(request, &head.headers, &account, &attempt);
+            keep_alive.note_operation(request, &account, &attempt);
         }
         request.extensions_mut().insert(account);
         request.extensions_mut().insert(head);

@@ -5,12 +5,6 @@ use http::header::USER_AGENT;
 
 use crate::headers;
 
-/// Whether nothing shows that a request has passed a proxy.
-pub(crate) fn is_direct(headers: &HeaderMap) -> bool {
-    let marks = ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
-    !marks.iter().any(|it| headers.contains_key(*it))
-}
-
 /// A request's `User-Agent`, in lower case.
 pub(crate) struct Agent(String);
 
@@ -38,11 +32,6 @@ impl Agent {
     /// Java's Netty client takes one for the final answer, and that for the answer to its next request.
     pub(crate) fn misreads_interim_answers(&self) -> bool {
         self.0.contains("netty")
-    }
-
-    /// Others may give up after a few, as Go's older libraries do after five.
-    pub(crate) fn takes_many_interim_answers(&self) -> bool {
-        self.0.contains("botocore") || self.0.contains("aws-sdk-java")
     }
 
     /// AWS's SDK 1 for Java takes `content-length` for metadata, and sends it back in a copy.

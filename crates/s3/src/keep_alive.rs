@@ -4,6 +4,9 @@
 //! same. So, as S3 does, the front answers a copy with 200 before it knows the outcome, sends spaces,
 //! and puts the result or the error in the body. Clients look for an error there only where S3's
 //! reference warns them, so the other writes get interim answers, and keep their true status.
+//!
+//! A version's id can only be in a header, and its number is given at the commit. So each copy is known by an
+//! alias, which is chosen as it begins (O-139).
 
 use std::io;
 use std::sync::{Arc, OnceLock};
@@ -12,17 +15,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt, stream};
+use http::HeaderValue;
 use http::header::CONTENT_TYPE;
-use http::{HeaderMap, HeaderValue};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
+use keelhaul_model::limits::ALIASES;
+use md5::{Digest, Md5};
 use s3s::access::S3AccessContext;
 use s3s::header::X_AMZ_VERSION_ID;
 use s3s::{Body, HttpError, HttpResponse};
 use tokio::time::{sleep, timeout};
 
 use crate::accounts::Account;
-use crate::agent::{Agent, is_direct};
 use crate::interim::Interim;
 use crate::retries::Attempt;
 
@@ -32,9 +36,9 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// How much longer a silence may be, to learn whether a bucket has versions.
 const SETTINGS_PATIENCE: Duration = Duration::from_millis(500);
 
-/// A version's id can only be in a header. An SDK retries on this, and at once gets the whole first answer.
-const ASK_AGAIN: &str = "<Error><Code>InternalError</Code><Message>The copy is saved, but took too long \
-    for this answer to have its version id. A retry gets that, and copies nothing.</Message></Error>";
+/// For a repeat whose result has another id than its early answer, as one from before an upgrade does.
+const OTHER_ID: &str = "<Error><Code>InternalError</Code><Message>An earlier attempt has saved the copy, with \
+    another version id than this answer has.</Message></Error>";
 
 /// Rust's `object_store` takes a 200 for success unless it finds this word or `SlowDown` in the body.
 const LATE_ERROR: &str =
@@ -47,45 +51,53 @@ type Outcome = BoxFuture<'static, Result<HttpResponse, HttpError>>;
 
 /// Says how a request's client is kept waiting, once its operation is known and let in.
 #[derive(Clone, Default)]
-pub(crate) struct KeepAlive(Arc<OnceLock<Waiter>>);
+pub(crate) struct KeepAlive(Arc<OnceLock<Sign>>);
 
-struct Waiter {
-    sign: Sign,
-    has_retries: bool,
+/// That of the version which a copy is to make.
+#[derive(Clone, Copy)]
+pub(crate) struct Alias(pub(crate) u64);
+
+impl Alias {
+    /// All attempts at one call choose the same, since any of them may be the one that is saved.
+    fn of(account: &Account, attempt: &Attempt) -> Self {
+        let number = attempt.mark().map_or_else(rand::random, |mark| {
+            let digest = Md5::new_with_prefix(format!("{:?}", account.identity()));
+            u128::from_be_bytes(digest.chain_update(mark).finalize().into()) as u64
+        });
+        Self(ALIASES.start + number % (ALIASES.end - ALIASES.start))
+    }
 }
 
 /// What shows a client that its request is being worked on.
 enum Sign {
-    EarlyAnswer,
     Interim(Interim),
-    /// An early answer cannot have the id of the new version, so it is only for a bucket that gives none.
-    ByBucket(Interim, Arc<Account>, String),
+    EarlyAnswer,
+    /// The same, with the id of the new version, unless its bucket is known to give none.
+    EarlyId(Alias, Arc<Account>, String),
 }
 
 impl KeepAlive {
     pub(crate) fn note_operation(
         &self,
         request: &mut S3AccessContext<'_>,
-        headers: &HeaderMap,
         account: &Arc<Account>,
         attempt: &Attempt,
     ) {
         let interim = request.extensions_mut().remove::<Interim>();
         let sign = match (request.s3_op().name(), interim) {
-            // A proxy may not pass interim answers on.
-            ("CopyObject", Some(interim))
-                if is_direct(headers) && Agent::of(headers).takes_many_interim_answers() =>
-            {
+            ("CopyObject", _) => {
+                let alias = Alias::of(account, attempt);
+                request.extensions_mut().insert(alias);
                 let bucket = request.s3_path().get_bucket_name().unwrap_or_default();
-                Sign::ByBucket(interim, account.clone(), bucket.to_owned())
+                Sign::EarlyId(alias, account.clone(), bucket.to_owned())
             }
-            ("CopyObject" | "UploadPartCopy", _) => Sign::EarlyAnswer,
+            ("UploadPartCopy", _) => Sign::EarlyAnswer,
             ("DeleteObjects" | "DeleteObjectTagging" | "PutObjectTagging", Some(interim)) => {
                 Sign::Interim(interim)
             }
             _ => return,
         };
-        _ = self.0.set(Waiter { sign, has_retries: attempt.has_retries });
+        _ = self.0.set(sign);
     }
 
     /// The answer that `outcome` comes to, or one that stands for it if that takes too long.
@@ -93,22 +105,23 @@ impl KeepAlive {
         tokio::select! {
             biased;
             answer = &mut outcome => answer,
-            () = self.until_early_answer() => Ok(early_answer(outcome, self.0.get().is_some_and(|it| it.has_retries))),
+            id = self.until_early_answer() => Ok(early_answer(outcome, id)),
         }
     }
 
-    async fn until_early_answer(&self) {
+    /// Gives the version id for that answer.
+    async fn until_early_answer(&self) -> Option<HeaderValue> {
         loop {
             sleep(SILENCE).await;
-            match self.0.get().map(|it| &it.sign) {
+            match self.0.get() {
                 None => {}
-                Some(Sign::EarlyAnswer) => return,
+                Some(Sign::EarlyAnswer) => return None,
                 Some(Sign::Interim(interim)) => interim.send(),
-                Some(Sign::ByBucket(interim, account, bucket)) => {
-                    match Box::pin(timeout(SETTINGS_PATIENCE, account.settings(bucket))).await {
-                        Ok(Ok(settings)) if !settings.has_versions => return,
-                        _ => interim.send(),
-                    }
+                Some(Sign::EarlyId(Alias(id), account, bucket)) => {
+                    let found =
+                        Box::pin(timeout(SETTINGS_PATIENCE, account.settings(bucket))).await;
+                    let gives_none = matches!(found, Ok(Ok(settings)) if !settings.has_versions);
+                    return (!gives_none).then(|| (*id).into());
                 }
             }
         }
@@ -116,22 +129,24 @@ impl KeepAlive {
 }
 
 /// The write goes on only while its answer is being sent, so it is given up if its client leaves.
-fn early_answer(outcome: Outcome, has_retries: bool) -> HttpResponse {
-    let rest = stream::try_unfold(Some(outcome), move |outcome| async move {
-        let Some(mut outcome) = outcome else { return Ok(None) };
+fn early_answer(outcome: Outcome, id: Option<HeaderValue>) -> HttpResponse {
+    let rest = stream::try_unfold(Some((outcome, id.clone())), move |state| async move {
+        let Some((mut outcome, id)) = state else { return Ok(None) };
+        let has_other_id = |answer: &HttpResponse| {
+            answer.headers().get(X_AMZ_VERSION_ID).is_some_and(|it| Some(it) != id.as_ref())
+        };
         match timeout(SILENCE, &mut outcome).await {
-            Ok(Ok(answer)) if has_retries && answer.headers().contains_key(X_AMZ_VERSION_ID) => {
-                Ok(Some((Bytes::from(ASK_AGAIN), None)))
-            }
+            Ok(Ok(answer)) if has_other_id(&answer) => Ok(Some((Bytes::from(OTHER_ID), None))),
             Ok(Ok(answer)) => Ok(Some((root_of(&answer), None))),
             Ok(Err(_)) => Err(io::Error::other("the answer could not be written")),
-            Err(_) => Ok(Some((Bytes::from(" "), Some(outcome)))),
+            Err(_) => Ok(Some((Bytes::from(" "), Some((outcome, id))))),
         }
     });
     let pieces = stream::iter([Ok(Bytes::from(DECLARATION))]).chain(rest);
     let body = Body::http_body_unsync(StreamBody::new(pieces.map_ok(Frame::data)));
     let mut answer = HttpResponse::new(body);
     answer.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/xml"));
+    answer.headers_mut().extend(id.map(|id| (X_AMZ_VERSION_ID, id)));
     answer
 }
 
@@ -151,7 +166,7 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_copy_of_an_hour_is_never_silent_for_long() {
         let (keep_alive, patience) = (KeepAlive::default(), Duration::from_secs(30));
-        _ = keep_alive.0.set(Waiter { sign: Sign::EarlyAnswer, has_retries: false });
+        _ = keep_alive.0.set(Sign::EarlyAnswer);
         let done = HttpResponse::new(format!("{DECLARATION}<Done/>").into());
         let outcome = sleep(Duration::from_hours(1)).map(|()| Ok(done)).boxed();
         let mut answer = timeout(patience, keep_alive.answer(outcome)).await.unwrap().unwrap();

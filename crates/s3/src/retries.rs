@@ -28,8 +28,6 @@ pub(crate) struct Attempt {
     pub(crate) may_be_repeat: bool,
     /// It is taken for a first attempt, but its SDK calls all of them so.
     pub(crate) may_hide_retry: bool,
-    /// Its SDK has not said that it is the last, and a further one would get this one's result.
-    pub(crate) has_retries: bool,
     /// An id that other calls may have too. It gives no key until it has been [admitted](Self::admit).
     pub(crate) shared: Option<Box<SharedId>>,
     /// Its key's result may be another call's: see [`crate::ticket`].
@@ -67,9 +65,8 @@ impl Attempt {
         // A library that splits a call into parts may give them all its headers.
         let part = parameters(request.uri()).find(|it| it.0 == "partnumber").unwrap_or_default().1;
         let id = Some(Md5::digest(format!("{call} {method} {part}")).to_vec().into());
-        let has_retries = field("attempt=") != field("max=");
         let may_hide_retry = agent.hides_retries();
-        Self { id, may_be_repeat, may_hide_retry, has_retries, ..Self::default() }
+        Self { id, may_be_repeat, may_hide_retry, ..Self::default() }
     }
 
     /// The same with the key of its ticket, if its id is shared. See [`SharedId::admit`].
@@ -114,6 +111,11 @@ impl Attempt {
     pub(crate) fn call(&self, access_key: &str) -> Option<u64> {
         let digest = Md5::new().chain_update(self.id.as_ref()?).chain_update(access_key).finalize();
         Some(u128::from_be_bytes(digest.into()) as u64)
+    }
+
+    /// What all attempts that can get one result have in common, if they are known.
+    pub(crate) fn mark(&self) -> Option<&[u8]> {
+        self.id.as_deref().or_else(|| self.shared.as_ref()?.ticket())
     }
 
     fn key_with(&self, id: Bytes) -> Key {

@@ -45,6 +45,8 @@ pub struct Source<'a> {
     pub condition: Option<Condition>,
     /// Identifies the request in place of that condition and of the metadata (O-71).
     pub purpose: Option<u64>,
+    /// For the version that it makes, unless it is 0 (O-139). It is no part of the request.
+    pub alias: u64,
 }
 
 impl WriteRequest<'_> {

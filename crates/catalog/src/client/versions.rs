@@ -1,5 +1,6 @@
 //! Reading, listing, changing and removing the versions that a name has.
 
+use keelhaul_model::limits::ALIASES;
 use keelhaul_model::object::{
     Condition, Edit, ListVersions, ObjectInfo, Retention, VersionEntry, VersionPage, VersionRemoved,
 };
@@ -22,6 +23,9 @@ use crate::{BucketName, Error, Result, WriteKey};
 /// Between two numbers of a version lie those of newer ones that were removed. More gets past more of
 /// those, and costs more for each read of a busy name's version that is gone.
 const MOST_NOTES_SEARCHED: u32 = 32;
+
+/// No row leads from an alias to its version, so a name's versions are searched, so many at a time.
+const SEARCHED_FOR_ALIAS: u32 = 64;
 
 /// One attempt at a set.
 #[derive(Clone, Debug, Default)]
@@ -90,7 +94,7 @@ impl Objects<'_> {
             found = self.discarded(bucket, name, version).await?;
         }
         let mut object = found.ok_or(Error::VersionGone)?;
-        if object.info.id() != version.0 {
+        if object.info.id() != version.0 && !ALIASES.contains(&version.0) {
             // A download goes on under the number with which it began.
             object.info.version = version.0;
         }
@@ -231,6 +235,28 @@ impl Objects<'_> {
         number: u64,
         with_kept: bool,
     ) -> Result<Nearby> {
+        let mut nearby =
+            self.read_from(bucket, name, (number, number), with_kept.then_some(1)).await?;
+        // Each read has the latest too, so a version that moves between two is not missed.
+        while ALIASES.contains(&number)
+            && nearby.listed(number).is_none()
+            && let Some(below) =
+                nearby.kept.as_ref().and_then(|it| it.record.info.id().checked_sub(1))
+        {
+            let next = self.read_from(bucket, name, (number, below), Some(SEARCHED_FOR_ALIAS));
+            nearby = Box::pin(next).await?;
+        }
+        Ok(nearby)
+    }
+
+    /// Reads so many `kept` versions from the id `highest` down, and gives the one for `number`, or else the last.
+    async fn read_from(
+        self,
+        bucket: BucketName<'_>,
+        name: &str,
+        (number, highest): (u64, u64),
+        kept: Option<u32>,
+    ) -> Result<Nearby> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let (bucket, at) = buckets.locate(bucket, name, retry).await?;
@@ -243,11 +269,10 @@ impl Objects<'_> {
                 at.garbage(Note::Version(Version(number))),
                 keys::generation(&range.start, bucket.id),
             ]);
-            if with_kept {
+            if kept.is_some() {
                 query.keys.push(at.marker());
                 query.span =
-                    Query::span(at.kept(number), keys::just_after(&at.kept(0)).into(), Some(1))
-                        .span;
+                    Query::span(at.kept(highest), keys::just_after(&at.kept(0)).into(), kept).span;
             }
             query.with_incidental(0)
         };
@@ -261,10 +286,16 @@ impl Objects<'_> {
             None => answer.values.get(4).map_or(Ok(None), decode_value)?,
         };
         let note = of_this_bucket(decode_value(&answer.values[2])?, &answer.values[3])?;
+        let mut kept = None::<Kept>;
+        for (_, row) in &answer.rows {
+            if kept.insert(decode(row)?).record.info.answers_to(number) {
+                break;
+            }
+        }
         Ok(Nearby {
             is_shared: note.as_ref().is_some_and(|note| note.shared.is_some()),
             latest,
-            kept: answer.rows.first().map(|(_, value)| decode(value)).transpose()?,
+            kept,
             discarded: note.and_then(object_of),
         })
     }

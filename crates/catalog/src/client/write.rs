@@ -110,7 +110,8 @@ impl Write {
         let (bucket, position) = catalog.buckets().locate_write(bucket, name, &key, retry).await?;
         // Before any bytes are written. The commit itself is never refused for overload.
         catalog.router.admit(Work::Command, &position, retry).await?;
-        let same_body = request.source.is_none();
+        let (same_body, alias) =
+            (request.source.is_none(), request.source.map_or(0, |it| it.alias));
         let request = match part {
             Some(part) => request_digest(&[b"part", &part.encode_to_vec()]),
             None => request.digest(),
@@ -126,6 +127,7 @@ impl Write {
                 condition,
                 based_on,
                 upload: Some(upload),
+                alias,
                 part,
                 has_feed,
                 retention: retention.copied().map(Box::new),
@@ -306,9 +308,10 @@ impl Write {
     /// `written`, which a call on this attempt has returned, with the rest of its result.
     pub fn describe(&self, written: Written) -> ObjectInfo {
         let Written { version, size, checksum, modified_ms, versioned } = written;
-        let stored = self.0.result.get().map(|it| (it.tag.as_deref().cloned(), it.copied_from));
-        let (tag, copied_from) = stored.unwrap_or_default();
-        ObjectInfo {
+        let stored =
+            self.0.result.get().map(|it| (it.tag.as_deref().cloned(), it.copied_from, it.alias));
+        let (tag, copied_from, alias) = stored.unwrap_or_default();
+        let mut info = ObjectInfo {
             version,
             size,
             checksum,
@@ -317,7 +320,9 @@ impl Write {
             tag,
             copied_from,
             ..ObjectInfo::default()
-        }
+        };
+        info.set_alias(alias);
+        info
     }
 
     /// Gives the key a result, unless it has one.
@@ -393,7 +398,7 @@ impl Write {
     }
 
     fn written(&self, receipt: Receipt) -> Result<Written> {
-        if receipt.tag.is_some() || receipt.copied_from != 0 {
+        if receipt.tag.is_some() || receipt.copied_from != 0 || receipt.alias != 0 {
             self.0.result.get_or_init(|| Box::new(receipt.clone()));
         }
         let Receipt { version, size, checksum, modified_ms, versioned, .. } =

@@ -161,6 +161,7 @@ async fn a_refused_copy_stays_refused() {
             version_id: None,
             condition: None,
             purpose: None,
+            alias: 0,
         });
         gateway.start(WriteRequest { source, ..request("copy", key) })
     };

@@ -191,6 +191,9 @@ pub struct Intent {
     pub has_feed: bool,
     #[prost(message, optional, boxed, tag = "9")]
     pub retention: Option<Box<Retention>>,
+    /// For the version that it makes (O-139). It is no part of the request.
+    #[prost(fixed64, tag = "15")]
+    pub alias: u64,
 }
 
 impl Intent {

@@ -129,6 +129,7 @@ impl Record {
             terms: self.terms,
             passing: self.passing,
             copied_from: self.copied_from,
+            alias: self.info.alias().unwrap_or(0),
             ..Receipt::default()
         }
     }
@@ -232,6 +233,9 @@ pub struct Receipt {
     /// As in its key.
     #[prost(bool, tag = "25")]
     pub passing: bool,
+    /// See [`ObjectInfo::alias`].
+    #[prost(fixed64, tag = "30")]
+    pub alias: u64,
 }
 
 impl Receipt {
@@ -240,7 +244,7 @@ impl Receipt {
         let Self { version: Version(version), size, checksum, versioned, first_version, .. } =
             *self;
         let modified_ms = self.written_ms.unwrap_or(self.modified_ms);
-        ObjectInfo {
+        let mut info = ObjectInfo {
             version,
             size,
             checksum,
@@ -248,7 +252,9 @@ impl Receipt {
             versioned,
             first_version,
             ..ObjectInfo::default()
-        }
+        };
+        info.set_alias(self.alias);
+        info
     }
 
     /// A success that is kept for the whole retention, even if its key is dated.

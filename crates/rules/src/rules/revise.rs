@@ -21,7 +21,7 @@ pub(super) fn set(
     view: &mut View<'_>,
     (at, bucket): (&NamePosition, BucketState),
     object: Option<Record>,
-    edit: &Edit,
+    (edit, alias): (&Edit, u64),
     asked: Option<&Retention>,
 ) -> Result<Decision<ObjectInfo>> {
     if edit.in_place && !edit.only_tags() {
@@ -59,7 +59,8 @@ pub(super) fn set(
     }
     view.need_room()?;
 
-    let copied_from = if source.record.info.versioned { source.record.info.id() } else { 0 };
+    let copied_from =
+        if source.record.info.versioned { source.record.info.alias_or_id() } else { 0 };
     if edit.in_place && !is_current {
         source.record.info = info;
         view.put(at.kept(source.record.info.id()), &source);
@@ -78,6 +79,7 @@ pub(super) fn set(
         let (Version(version), former_ms) = versions.advance(view, old)?;
         (info.version, new.stamp_ms) = (version, view.stamp_ms());
         info.follow(former_ms);
+        info.set_alias(alias);
     }
     new.info = info;
     view.put(at.object(), &new);

@@ -233,7 +233,7 @@ fn store(
         multipart::complete(view, position, completion, size)?;
     }
     let (version, former_ms) = versions.advance(view, state.record.take())?;
-    receipt.version = version;
+    (receipt.version, receipt.alias) = (version, intent.alias);
     receipt.versioned = versions.are_kept();
     receipt.live_id = live::committed_id(view, intent, state.progress.as_ref())?;
     // The receipt lives in the object's record, so a fresh upload adds one key.
@@ -241,6 +241,7 @@ fn store(
     let mut record = Record::new(&intent.key, &receipt, layout, metadata, tag);
     (record.info.retention_ms, record.info.past) = (versions.retention_ms(), view.new_past());
     record.info.follow(former_ms);
+    record.info.set_alias(intent.alias);
     let of_upload = upload.and_then(|it| retention::of_upload(view, &it));
     for asked in of_upload.iter().chain(intent.retention.as_deref()) {
         retention::raise(view, &mut record.info, record.stamp_ms, asked);
@@ -296,7 +297,7 @@ fn set(view: &mut View<'_>, intent: &Intent, state: &State, edit: &Edit) -> Resu
     }
     state.check_basis(intent)?;
     let (at, asked) = ((&intent.position, state.bucket), intent.retention.as_deref());
-    match revise::set(view, at, state.record.clone(), edit, asked)? {
+    match revise::set(view, at, state.record.clone(), (edit, intent.alias), asked)? {
         Ok(ObjectInfo {
             version,
             size,
@@ -306,9 +307,10 @@ fn set(view: &mut View<'_>, intent: &Intent, state: &State, edit: &Edit) -> Resu
             first_version,
             versioned,
             copied_from,
+            past,
             ..
         }) => {
-            receipt.copied_from = copied_from;
+            (receipt.copied_from, receipt.alias) = (copied_from, past.map_or(0, |it| it.alias));
             let (version, tag) = (Version(version), tag.map(Box::new));
             receipt = Receipt { version, size, checksum, tag, first_version, versioned, ..receipt };
             receipt.written_ms = edit.in_place.then_some(modified_ms);

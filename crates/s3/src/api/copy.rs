@@ -27,6 +27,7 @@ use crate::detail::{Detail, Found, checksum_of};
 use crate::error::{condition_failed, to_s3};
 use crate::etag;
 use crate::headers;
+use crate::keep_alive::Alias;
 use crate::metadata::{metadata_in, timestamp};
 use crate::tags::Tags;
 
@@ -137,6 +138,7 @@ async fn make_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3R
         purpose,
         retention,
         source_version_id,
+        alias: request.extensions.get::<Alias>().map(|it| it.0),
         ..CopyOptions::default()
     };
     for _ in 0..ROUNDS {

@@ -7,6 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use keelhaul_client::{
     Entry, ListOptions, MultipartId, MultipartInfo, VersionEntry, VersionOptions,
 };
+use keelhaul_model::limits::ALIASES;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::{
     CommonPrefix, DeleteMarkerEntry, EncodingType, ListMultipartUploadsInput,
@@ -181,7 +182,7 @@ pub(super) async fn list_object_versions(
         };
         // Only a name's newest version with no id is `null`. S3 would have dropped the others.
         let is_null = !object.versioned && name_with_null.replace(name.clone()) != Some(name);
-        let version_id = Some(if is_null { NULL.into() } else { object.id().to_string() });
+        let version_id = Some(if is_null { NULL.into() } else { object.alias_or_id().to_string() });
         let (is_latest, owner) = (Some(replaced_ms.is_none()), Some(caller.owner()));
         let last_modified = Some(timestamp(object.modified_ms));
         if is_marker {
@@ -238,7 +239,15 @@ async fn place_of(
         }
         // If it is gone, so is its place. The name's other versions must not be missed.
         NULL => Ok(version_id::find_null(caller, bucket, name).await?.or(Some(u64::MAX))),
-        id => version_id::parse(id).map(Some),
+        id => match version_id::parse(id)? {
+            // Beyond every id, if it is gone.
+            alias if ALIASES.contains(&alias) => {
+                let found =
+                    version_id::find_first(caller, (bucket, name), |it| it.answers_to(alias));
+                Ok(found.await?.or(Some(alias)))
+            }
+            id => Ok(Some(id)),
+        },
     }
 }
 

@@ -1,4 +1,4 @@
-//! S3's version ids. One is a version's first number, or `null` if it was written with versioning off.
+//! S3's version ids. One is a version's first number, a copy's alias, or `null` if it was written with versioning off.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -21,7 +21,7 @@ const MARKER_PATIENCE: Duration = Duration::from_secs(2);
 
 /// For a header, which S3 leaves out for a version that has no id.
 pub(super) fn of(object: &ObjectInfo) -> Option<String> {
-    object.versioned.then(|| object.id().to_string())
+    object.versioned.then(|| object.alias_or_id().to_string())
 }
 
 pub(super) fn header(id: Option<String>) -> Option<(HeaderName, HeaderValue)> {
@@ -39,10 +39,20 @@ pub(super) fn parse(id: &str) -> S3Result<u64> {
 
 /// The number of a name's newest version or marker that has no id.
 pub(super) async fn find_null(caller: &Caller, bucket: &str, name: &str) -> S3Result<Option<u64>> {
-    let nulls = caller.client.list_versions(bucket, only(name)).try_filter_map(|entry| {
-        future::ok(entry.object.filter(|it| !it.versioned).map(|it| it.id()))
-    });
-    pin!(nulls).try_next().await.map_err(to_s3)
+    find_first(caller, (bucket, name), |it| !it.versioned).await
+}
+
+/// The number of a name's newest version or marker that `is_wanted`.
+pub(super) async fn find_first(
+    caller: &Caller,
+    (bucket, name): (&str, &str),
+    is_wanted: impl Fn(&ObjectInfo) -> bool,
+) -> S3Result<Option<u64>> {
+    let wanted = caller
+        .client
+        .list_versions(bucket, only(name))
+        .try_filter_map(|entry| future::ok(entry.object.filter(&is_wanted).map(|it| it.id())));
+    pin!(wanted).try_next().await.map_err(to_s3)
 }
 
 fn only(name: &str) -> VersionOptions {

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
+use keelhaul_model::limits::ALIASES;
 use keelhaul_sim::model::{Answer, Call, Op, Seen, Sending, Sum, Test, Via};
 use tokio::time::timeout;
 
@@ -150,7 +151,10 @@ fn answer(op: &Op, response: &Response) -> Option<Answer> {
             return None;
         }
         (200 | 204, Op::Tag { .. } | Op::Remove { .. }) => Answer::Done(None),
-        (200 | 204, _) => Answer::Done(number("x-amz-version-id")),
+        // A copy's id is an alias, which tells nothing of its number (O-139).
+        (200 | 204, _) => {
+            Answer::Done(number("x-amz-version-id").filter(|it| !ALIASES.contains(it)))
+        }
         (412, _) => Answer::ConditionFailed,
         (404, _) if ["NoSuchKey", "NoSuchVersion", "NoSuchUpload"].into_iter().any(has_code) => {
             Answer::NotFound
