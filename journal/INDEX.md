@@ -11,6 +11,7 @@
 ### Clients and the S3 front
 
 - [A front caches a bucket's settings for 500 ms, and a change waits that long](bucket-settings.md). So no front has to be told of a change.
+- [A copy chooses an alias for its version as it begins](copy-aliases.md). A long copy's answer must leave before its version has a number.
 - [A front says that it is stopping before it stops](draining-a-front.md). A restart of a front ended live encoders.
 - [The S3 front escapes the ETags that other clients have stored](escaping-etags.md). One odd ETag had spoiled the listing of a whole bucket.
 - [The S3 front sends an ETag at the end of the body, and the catalog tests it](etags-at-the-commit.md). The front then keeps no state.

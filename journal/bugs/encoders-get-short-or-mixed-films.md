@@ -8,7 +8,7 @@
 | Strangers read private objects | The bucket ACL `public-read` opened them, where S3's opens the list | It is refused, and a stored one opens nothing. To give it S3's meaning would have published the lists of existing buckets. |
 | 101 of 250 frames, and exit 0 | A URL's expiry cut its downloads | They have 23 hours more. A revocation is forgotten after a day, so there must be some bound. |
 | 331 of 600 frames, and exit 0 | A stop cut all after 12 s | A download with a length goes on while it moves. A restart that waits for the old process takes that long. |
-| 62 frames of one master and 138 of another | Each seek is a new request | `presign --pin` and `--version`. |
+| 62 frames of one master and 138 of another | Each seek is a new request | `presign --pin` and `--version`. A plain `versionId` was tried first: it got 404 at once after an overwrite, and ffmpeg with `-reconnect` went on asking for over a minute. So such a URL has the grace time, as a native pin does. |
 | A replaced playlist was "not modified" | Two versions shared a second | A version records the latest date before it, if that is not of an earlier second, also across a delete. Never to trust an equal date would have ended all revalidation by date. 9 bytes, in those records alone. |
 | Java got 501 for a part | The sizes of uneven parts are not kept | Such an object has one part. |
 | A signed reader got 403 for a public object | Only strangers were judged by the policy | A read that its token lacks is served as a stranger's, and logged as one. |

@@ -48,7 +48,12 @@ class Encoders(RawCase):
         self.assertEqual([fetch("GET", it) for it in urls], [(200, b"old")] * 2)
         self.put("master", b"new")
         for url in urls:
-            self.assert_error(fetch("GET", url, None, {"Range": "bytes=1-"}), 404, "NoSuchVersion")
+            self.assertEqual(fetch("GET", url, None, {"Range": "bytes=1-"}), (206, b"ld"))
+            other = {"Range": "bytes=1-", "If-Range": '"other"'}
+            self.assertEqual(fetch("GET", url, None, other), (200, b"old"))
+        never = self.presign("master", "--version", version + 1000)
+        for answer in fetch("GET", never), self.signed("GET", f"/master?versionId={version}"):
+            self.assert_error(answer, 404, "NoSuchVersion")
         self.tool("keelhaul", "bucket", "set", f"kh://{self.bucket}", "--keep-old=1d")
         url = self.presign("master", "--pin")
         self.put("master", b"newest")

@@ -44,6 +44,9 @@ pub fn presign_part(
     presign_with(endpoint, key, ("PUT", path, &part), validity)
 }
 
+/// Beside `versionId`, it has that version read for the cluster's grace time after it is replaced or deleted.
+pub(crate) const WITH_GRACE: &str = "x-keelhaul-grace";
+
 /// The same, for one version of an object. The URL gives that version or an error, whatever is put meanwhile.
 pub fn presign_version(
     endpoint: &str,
@@ -57,7 +60,12 @@ pub fn presign_version(
             "a URL for a version is for GET or HEAD, and versions begin at 1".into(),
         ));
     }
-    presign_with(endpoint, key, (method, path, &format!("&versionId={version}")), validity)
+    presign_with(
+        endpoint,
+        key,
+        (method, path, &format!("&versionId={version}&{WITH_GRACE}=1")),
+        validity,
+    )
 }
 
 /// `more` ends the query, whose parameters must be in byte order.

@@ -54,7 +54,7 @@ impl Original {
     }
 
     fn target(&self) -> Target<'_> {
-        Target { bucket: &self.bucket, name: &self.name, id: self.version_id }
+        Target { bucket: &self.bucket, name: &self.name, id: self.version_id, with_grace: false }
     }
 
     fn is(&self, (bucket, name): (&str, &str)) -> bool {

@@ -6,7 +6,7 @@ use std::{io, ops};
 
 use futures::{StreamExt, TryStreamExt};
 use http::header::{CACHE_CONTROL, CONTENT_RANGE, ETAG, EXPIRES, IF_RANGE, LAST_MODIFIED, RANGE};
-use http::{HeaderMap, HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderValue, StatusCode, Uri};
 use keelhaul_client::{ErrorKind, GetOptions, ObjectInfo, Range};
 use keelhaul_model::limits::SMALL_BYTES;
 use s3s::dto::{
@@ -29,6 +29,8 @@ use crate::checksum::with_checksum;
 use crate::conditions::{Preconditions, Verdict};
 use crate::detail::{Detail, checksum_of};
 use crate::error::{condition_failed, custom, to_s3};
+use crate::presign::WITH_GRACE;
+use crate::query::parameters;
 use crate::{etag, headers, metadata};
 
 /// What a GET or a HEAD asks about the version that it finds.
@@ -47,9 +49,10 @@ pub(super) async fn get_object(
     request: S3Request<GetObjectInput>,
 ) -> S3Result<S3Response<GetObjectOutput>> {
     let GetObjectInput { bucket, key: name, part_number, version_id, .. } = &request.input;
-    let target = Target::find(caller, (bucket, name), version_id.as_deref()).await?;
+    let mut target = Target::find(caller, (bucket, name), version_id.as_deref()).await?;
+    target.with_grace = asks_for_grace(&request.uri);
     let reading = Reading::of(&request, *part_number)?;
-    let (range, version_id) = (reading.range.map(native), target.id);
+    let range = reading.range.map(native);
     let url = request.extensions.get::<ByPrefixUrl>();
     // Boxed, so that the many gets that do not follow carry no room for it.
     if let Some(url) = url.filter(|it| it.delivery().follow)
@@ -63,11 +66,11 @@ pub(super) async fn get_object(
         return Ok(answer);
     }
     let wait = url.map(|it| it.delivery().wait()).unwrap_or_default();
-    let mut options = GetOptions { range, version_id, wait, ..GetOptions::default() };
+    let mut options = GetOptions { range, wait, ..target.get_options() };
     if reading.part.is_some() || reading.if_range.is_some() {
         let object = look(caller, target).await?;
         options.range = reading.select(&object)?.map(Range::Bounded);
-        options.version = version_id.is_none().then_some(object.version);
+        options.version = options.version.or(target.id.is_none().then_some(object.version));
         options.wait = Duration::ZERO;
     }
     let download = match caller.client.get(bucket, name, options).await {
@@ -100,6 +103,12 @@ pub(super) async fn get_object(
     Ok(answer.map_output(|output| GetObjectOutput { body: Some(body), ..output }))
 }
 
+/// Version 2 would not cover the parameter, so the holder of a URL could add it.
+fn asks_for_grace(uri: &Uri) -> bool {
+    let has = |wanted| parameters(uri).any(|(name, _)| name == wanted);
+    has(WITH_GRACE) && has("x-amz-signature") && !has("signature")
+}
+
 async fn look(caller: &Caller, target: Target<'_>) -> S3Result<ObjectInfo> {
     let object = target.head(caller).await?;
     caller.check_still_public(target.bucket, |it| it.policy.allows_get(target.name)).await?;
@@ -111,7 +120,8 @@ pub(super) async fn head_object(
     request: S3Request<HeadObjectInput>,
 ) -> S3Result<S3Response<HeadObjectOutput>> {
     let HeadObjectInput { bucket, key, part_number, version_id, .. } = &request.input;
-    let target = Target::find(caller, (bucket, key), version_id.as_deref()).await?;
+    let mut target = Target::find(caller, (bucket, key), version_id.as_deref()).await?;
+    target.with_grace = asks_for_grace(&request.uri);
     let answer =
         Reading::of(&request, *part_number)?.answer(target, &look(caller, target).await?)?;
     Ok(answer.map_output(|get| HeadObjectOutput {

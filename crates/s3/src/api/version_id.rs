@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{TryStreamExt, future};
 use http::header::{ALLOW, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName, HeaderValue};
-use keelhaul_client::{Error, ErrorKind, ObjectInfo, VersionOptions};
+use keelhaul_client::{Error, ErrorKind, GetOptions, ObjectInfo, VersionOptions};
 use s3s::header::{X_AMZ_DELETE_MARKER, X_AMZ_VERSION_ID};
 use s3s::{S3Error, S3Response, S3Result, s3_error};
 use tokio::time::timeout;
@@ -66,6 +66,8 @@ pub(super) struct Target<'a> {
     pub(super) name: &'a str,
     /// If there is none, the current version is meant.
     pub(super) id: Option<u64>,
+    /// That version is meant even if it has gone, while it is within the grace time (O-35).
+    pub(super) with_grace: bool,
 }
 
 impl<'a> Target<'a> {
@@ -88,15 +90,25 @@ impl<'a> Target<'a> {
             Some(NULL) => Box::pin(null()).await?,
             Some(id) => Some(parse(id)?),
         };
-        Ok(Self { bucket, name, id })
+        Ok(Self { bucket, name, id, with_grace: false })
     }
 
     pub(super) async fn head(self, caller: &Caller) -> S3Result<ObjectInfo> {
         let found = match self.id {
+            // Only a get has the grace time.
+            Some(_) if self.with_grace => {
+                let download = caller.client.get(self.bucket, self.name, self.get_options());
+                Box::pin(download).await.map(|it| it.info().clone())
+            }
             None => caller.client.head(self.bucket, self.name, None).await,
             Some(id) => caller.client.head_version(self.bucket, self.name, id, None).await,
         };
         self.explain(caller, found).await
+    }
+
+    pub(super) fn get_options(self) -> GetOptions {
+        let (version, version_id) = if self.with_grace { (self.id, None) } else { (None, self.id) };
+        GetOptions { version, version_id, ..GetOptions::default() }
     }
 
     /// The id to answer with, for what was found.
