@@ -95,21 +95,8 @@ class Connections(PrefixCase):
         time.sleep(2)
         self.assertEqual(direct.head_object(**self.at("index"))["ContentLength"], len(b"last"))
 
-    def test_p5_viewers_that_have_left_do_not_use_up_the_share_of_their_url(self):
-        self.use_front("--max-clients=64")
-        writing = self.prefix_url("", "PUT", "--live")
-        url = self.prefix_url("", "GET", "--follow", "--wait=10m")
-        self.start(writing + "live", "PUT", "Transfer-Encoding: chunked\r\n").sendall(
-            b"2\r\nab\r\n"
-        )
-        for _ in range(80):
-            with self.start(url + "live", "GET", "Range: bytes=1-1\r\n") as viewer:
-                seen = b""
-                while not seen.endswith(b"b\r\n"):
-                    seen += viewer.recv(4096) or self.fail(seen)
-                    self.assertNotIn(b"SlowDown", seen)
-
-    def test_p5_nor_are_viewers_that_come_at_once_thrown_out_for_them(self):
+    def watch_briefly(self, viewers: int, at_once: int) -> list[bytes]:
+        """What each gets at a front with 64 places, before it leaves."""
         self.use_front("--max-clients=64")
         writing = self.prefix_url("", "PUT", "--live")
         url = self.prefix_url("", "GET", "--follow", "--wait=10m")
@@ -117,14 +104,22 @@ class Connections(PrefixCase):
             b"2\r\nab\r\n"
         )
 
-        def play(_):
+        def watch(_):
             with self.start(url + "live", "GET", "Range: bytes=1-1\r\n") as viewer:
                 seen = b""
                 while not seen.endswith(b"b\r\n") and b"SlowDown" not in seen:
                     seen += viewer.recv(4096) or self.fail(seen)
+                return seen
 
-        with ThreadPoolExecutor(4) as threads:
-            list(threads.map(play, range(300)))
+        with ThreadPoolExecutor(at_once) as threads:
+            return list(threads.map(watch, range(viewers)))
+
+    def test_p5_viewers_that_have_left_do_not_use_up_the_share_of_their_url(self):
+        self.assertNotIn(b"SlowDown", b"".join(self.watch_briefly(80, at_once=1)))
+
+    def test_p5_nor_are_viewers_that_come_at_once_thrown_out_for_them(self):
+        statuses = {it[:12] for it in self.watch_briefly(300, at_once=4)}
+        self.assertLessEqual(statuses, {b"HTTP/1.1 206", b"HTTP/1.1 503"})
 
     def test_p5_viewers_that_have_left_give_up_their_places(self):
         self.use_front("--max-clients=4")

@@ -50,13 +50,15 @@ class Tools(Case):
         host, url = self.front.endpoint.removeprefix("http://"), f"s3://{self.bucket}-made"
         options = [f"--config={os.devnull}", "--no-ssl", f"--host={host}", f"--host-bucket={host}"]
         (self.folder / "down").mkdir()
+        (self.folder / "policy.json").write_text(self.open_policy(f"{self.bucket}-made"))
         for command in [
             ["mb", url],
             ["ls"],
             ["sync", "up/", f"{url}/one/"],
             ["cp", "--recursive", f"{url}/one/", f"{url}/two/"],
             ["sync", f"{url}/two/", "down/"],
-            ["setacl", "--acl-public", url],
+            ["setacl", "--acl-private", url],
+            ["setpolicy", "policy.json", url],
             ["put", "--acl-public", "up/empty", url],
             ["expire", "--expiry-days=3", "--expiry-prefix=one/", url],
             ["info", f"{url}/empty"],
