@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use keelhaul_catalog::transport::ShardSet;
+use keelhaul_catalog::transport::{Query, ShardSet};
 use keelhaul_catalog::{Backup, Error, FeedReader, Progress, Step, Waiter};
 use keelhaul_lab::one_minute::eventually_some;
 use keelhaul_model::cluster::{ClusterMap, Topology};
@@ -373,19 +373,22 @@ async fn late_repeats_of_a_restores_commands_cut_no_feed_short() {
 
     let (restorer, progress) = (world.gateway_with_timeout(10 * TIMEOUT), Progress::default());
     let (shard, mut pause) = (world.shards.connect().root(), restorer.tap.pause_after(0));
-    let mut has_met_itself = false;
     let repeats = async {
         let mut sent = Vec::new();
         loop {
             pause.reached().await;
-            // A batch of objects also meets itself, as if its first answer had been lost.
-            let is_batch = restorer.tap.last_command().len() > 4096;
-            has_met_itself |= is_batch;
+            // Its own too, as if its first answer had been lost.
             sent.push(restorer.tap.last_command());
-            for command in sent.iter().rev().skip(usize::from(!is_batch)) {
+            assert!(sent.len() < 30, "the restore does not end");
+            for command in sent.iter().rev() {
                 let arrive = async || shard.execute(command.clone(), attempt()).await.ok();
                 eventually_some("the shard answers", arrive).await;
             }
+            // As on a slow machine, the next command is made by another reading of the shard's clock.
+            let clock =
+                async || Some(shard.read(Query::keys([]), attempt()).await.ok()?.clock.now_ms);
+            let before = eventually_some("the shard answers", clock).await;
+            eventually_some("it ticks", async || clock().await.filter(|now| *now > before)).await;
             std::mem::replace(&mut pause, restorer.tap.pause_after(0)).wake();
         }
     };
@@ -393,7 +396,6 @@ async fn late_repeats_of_a_restores_commands_cut_no_feed_short() {
         restored = restorer.restore(backup, generation, &progress) => restored.unwrap(),
         () = repeats => {}
     }
-    assert!(has_met_itself);
     let fresh = world.gateway();
     fresh.put("later", new_key(), "bytes").await.unwrap();
     assert_eq!(drain(&fresh, &mut START.clone()).await.unwrap().len(), 401);

@@ -124,13 +124,18 @@ async fn reserve(maps: &Maps, routes: &Routes, leap: u64) -> Result<(), BackupEr
 
 /// A guard that is to serve starts its range's time.
 async fn set_guard(maps: &Maps, range: &Range, guard: &Guard) -> Result<(), Error> {
-    let (key, retry) = (&range.guard_key, &mut maps.retry());
+    let (key, retry, mut sent) = (&range.guard_key, &mut maps.retry(), None);
     loop {
         let mut answer = range.shard.read(Query::keys([key.clone()]), retry).await?;
+        let stored = Entry { key: key.clone(), value: answer.values.pop().flatten() };
+        // A swap whose answer was lost is sent again, and then fails against its own write.
+        if sent.as_ref() == Some(&stored) {
+            return Ok(());
+        }
         let offset_ms = START_MS.wrapping_sub(answer.clock.stamp_ms()).cast_signed();
         let offset_ms = if guard.epoch == Epoch(0) { 0 } else { offset_ms };
-        let checks = vec![Entry { key: key.clone(), value: answer.values.pop().flatten() }];
-        let writes = vec![Entry::new(key.clone(), Some(&Guard { offset_ms, ..guard.clone() }))];
+        let write = Entry::new(key.clone(), Some(&Guard { offset_ms, ..guard.clone() }));
+        let (checks, writes) = (vec![stored], vec![sent.insert(write).clone()]);
         if range.shard.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
             return Ok(());
         }
