@@ -18,7 +18,7 @@ that came after it.
 
 ## One dead and one crashed
 
-[A crash of the process alone is mended](bugs/three-down-after-one-crash.md). What is left is a machine that loses its memory.
+**This is no longer a limit:** [a bare majority leaps](bare-majority-leaps.md). What follows is the argument as it stood.
 
 In one run a member loses power, and comes back with its disk. In the other it comes back with an old copy, and its
 later writes are also on the dead member but not on the third. The two that run cannot tell which. Serving in the

@@ -8,7 +8,7 @@ only for candidates whose logs are as up to date as those members' logs.
 **Status:** decided in the second version, and still in force. It replaces [the earlier
 rule](replaced/etcd-rejoin.md), which could stall and did not extend to five members. Its price is one quick
 election whenever a member starts. Since then, an empty disk [counts for less](bugs/two-bad-disks-of-five.md)
-as a witness, and a member that [knows its disk](bugs/three-down-after-one-restart.md) need not wait.
+as a witness, and a bare majority [goes by the notes](bare-majority-leaps.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # A shard of three was down with one member dead and one crashed
 
-**Status:** fixed for a crash of the process. It is open for a machine that loses power.
+**Status:** fixed. The counts described here have been replaced by [the leap](../bare-majority-leaps.md), which covers a power cut too.
 
 **Found by** an audit of the promises.
 

@@ -1,5 +1,7 @@
 # A shard of three was down with one member dead and one restarted
 
+**Status:** fixed. The pledges described here have been replaced by [the leap](../bare-majority-leaps.md).
+
 **How it showed.** With one member dead, a clean restart of another stopped the shard, and so did
 one failed sync.
 

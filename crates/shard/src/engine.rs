@@ -12,7 +12,7 @@ use keelhaul_catalog::transport::remote::protocol::{Found, Query};
 use keelhaul_model::note::KeptNote;
 use keelhaul_mux::{ClientStream, ServerStream};
 
-use crate::member::{DiskError, LogReader, LogWrite, MemberId, Store, StoredLog};
+use crate::member::{DiskError, LogReader, LogWrite, Store, StoredLog};
 use crate::{Config, Error};
 
 /// A member's data folder. Its methods may block.
@@ -98,21 +98,6 @@ pub trait Log: LogReader + Files {
     /// How many writes it has synced in all its life.
     fn count(&self) -> u64;
 
-    /// The last that was kept.
-    fn pledge(&self) -> Option<Pledge>;
-
-    /// Makes `pledge` durable.
-    fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError>;
-
-    /// Has each later write leave its [count](Self::count) in the machine's memory, under this number.
-    fn keep_live_counts(&self, run: u64) -> io::Result<()>;
-
-    /// Leaves beside that count, if one is kept, how many messages have come from a member.
-    fn count_received(&self, from: MemberId, count: u64);
-
-    /// Removes what all runs have left there, and gives what this one has.
-    fn take_live_counts(&self, run: Option<u64>) -> Option<LiveCounts>;
-
     /// Those that it keeps for other shards.
     fn notes(&self) -> Vec<KeptNote>;
 
@@ -172,24 +157,6 @@ pub trait Database: Store + Files {
 pub struct Marks {
     #[prost(btree_map = "uint64, fixed64", tag = "1")]
     pub(crate) by_member: BTreeMap<u64, u64>,
-}
-
-/// What a run keeps in its machine's memory, so that its successor can go on after a crash.
-#[derive(Clone, Default)]
-pub struct LiveCounts {
-    /// How many writes the log has had.
-    pub writes: u64,
-    /// How many messages it has told each other member that it has had from that one.
-    pub received: BTreeMap<MemberId, u64>,
-}
-
-/// What a member keeps in its log, so that its next run can tell that log from an old copy.
-#[derive(Clone, Copy, PartialEq, prost::Message)]
-pub struct Pledge {
-    #[prost(uint64, tag = "1")]
-    pub(crate) holder: u64,
-    #[prost(fixed64, tag = "2")]
-    pub(crate) token: u64,
 }
 
 /// How a store stands.

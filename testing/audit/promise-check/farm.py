@@ -216,12 +216,6 @@ class Node:
         fcntl.ioctl(folder, 0x8004587D, struct.pack("I", 2))
         os.close(folder)
 
-    def files_in_memory(self) -> list[Path]:
-        files = (
-            Path(os.path.realpath(it)) for it in Path(f"/proc/{self.process.pid}/fd").glob("*")
-        )
-        return [it for it in files if it.match("/dev/shm/keelhaul-count-*")]
-
     def wipe(self):
         shutil.rmtree(self.data, ignore_errors=True)
 
@@ -410,7 +404,6 @@ class Farm:
         shell("nft", "flush", "set", "ip", "rig", "cut")
 
     def power_cut(self, nodes):
-        in_memory = [file for node in nodes if node.runs for file in node.files_in_memory()]
         for node in nodes:
             node.signal(signal.SIGKILL)
         for node in (disks := [it for it in nodes if it.has_disk]):
@@ -419,8 +412,6 @@ class Farm:
             node.reap()
         for node in disks:
             node.remount()
-        for file in in_memory:
-            file.unlink(missing_ok=True)
 
     def destroy(self):
         for node in self.all() + self.retired:

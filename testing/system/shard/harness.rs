@@ -160,13 +160,6 @@ impl Member {
         }
     }
 
-    /// The file in the machine's memory in which its process counts its writes.
-    pub(crate) fn live_count(&self) -> Option<PathBuf> {
-        let open = fs::read_dir(format!("/proc/{}/fd", self.pid())).ok()?;
-        let mut files = open.filter_map(|it| fs::read_link(it.ok()?.path()).ok());
-        files.find(|file| file.to_string_lossy().starts_with("/dev/shm/keelhaul-count-"))
-    }
-
     pub(crate) fn command(&self) -> Command {
         let mut command = Command::new(env!("CARGO_BIN_EXE_keelhaul"));
         let log = fs::File::options().create(true).append(true).open(&self.log).unwrap();
@@ -242,9 +235,7 @@ impl Member {
 impl Drop for Member {
     fn drop(&mut self) {
         let was_alive = self.is_alive();
-        let in_memory = was_alive.then(|| self.live_count()).flatten();
         let status = self.process.take().and_then(|mut it| it.kill().and_then(|()| it.wait()).ok());
-        in_memory.inspect(|file| _ = fs::remove_file(file));
         let log = fs::read(&self.log).unwrap_or_default();
         let log = String::from_utf8_lossy(&log);
         let ending = status.filter(|status| !(was_alive && was_killed(*status)));

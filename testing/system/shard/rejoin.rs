@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_lab::one_minute::{eventually, eventually_some};
+use keelhaul_lab::one_minute::eventually;
 use rustix::process::Signal;
 use tokio::time::sleep;
 
@@ -262,7 +262,7 @@ async fn an_override_goes_on_without_dead_members_once(size: usize) {
     let (restarted, dead) = (order[1], &order[size / 2 + 1..]);
     shard.kill(dead);
     ledger.save(20).await;
-    shard.cut_power(&[restarted]);
+    shard.kill(&[restarted]);
     // This one is made before the wait, so it is no answer to it.
     shard.members[restarted].override_wait();
     shard.launch(&[restarted]);
@@ -393,7 +393,7 @@ async fn p1_b_an_old_disk_beside_an_empty_one_forgets_no_witness() {
 
 /// A shard of three whose third member is dead. Gives a follower that runs.
 async fn with_one_dead() -> (Shard, Ledger, usize, std::path::PathBuf) {
-    let mut shard = Shard::start(3, "election_timeout = '2s'").await;
+    let mut shard = Shard::with_witnesses(3, "").await;
     shard.kill(&[1]);
     let trouble = shard.members[1].invite_trouble();
     shard.bring_back(&[1]).await;
@@ -413,125 +413,42 @@ async fn p1_f_three_with_one_dead_ride_out_a_failed_sync() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p1_f_three_with_one_dead_take_a_clean_restart_but_not_the_same_disk_twice() {
-    let (mut shard, ledger, restarted, _) = with_one_dead().await;
-    shard.members[restarted].stop(Signal::TERM);
-    shard.members[restarted].keep_old_disk();
-    shard.bring_back(&[restarted]).await;
-    ledger.save(20).await;
-
-    shard.members[restarted].stop(Signal::TERM);
-    shard.members[restarted].swap_disk(Old);
-    shard.launch(&[restarted]);
-    // Together they outlast the time for which a member that trusts its disk waits, and an election.
-    for _ in 0..4 {
-        shard.stay_silent(&[restarted], NEEDS_MEMBERS).await;
-    }
-    shard.bring_back(&[2]).await;
-    ledger.verify(&shard).await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p1_f_three_with_one_dead_ride_out_crashes_but_take_no_copy_from_before_one() {
-    let (mut shard, ledger, crashed, _) = with_one_dead().await;
-    for index in [crashed, 0] {
-        shard.kill(&[index]);
-        shard.bring_back(&[index]).await;
+async fn p1_f_three_with_one_dead_ride_out_restarts_and_an_old_disk_beside_a_sound_one() {
+    let (mut shard, ledger, ..) = with_one_dead().await;
+    shard.members[1].stop(Signal::TERM);
+    shard.members[1].keep_old_disk();
+    shard.bring_back(&[1]).await;
+    for (crashed, disk) in [(&[0][..], Intact), (&[0, 1], Intact), (&[1], Old)] {
         ledger.save(20).await;
+        shard.kill(crashed);
+        shard.members[crashed[0]].swap_disk(disk);
+        shard.bring_back(crashed).await;
     }
-
-    crate::snapshots::freeze(&shard.members[0]);
-    shard.kill(&[crashed]);
-    shard.launch(&[crashed]);
-    for _ in 0..2 {
-        shard.stay_silent(&[crashed], NEEDS_MEMBERS).await;
-    }
-    shard.members[0].signal(Signal::CONT);
-    shard.wait_until_healthy().await;
     ledger.save(20).await;
-
-    shard.copy_disk_and_kill(crashed, &[]);
-    ledger.save(20).await;
-    shard.kill(&[crashed]);
-    shard.members[crashed].swap_disk(Old);
-    shard.launch(&[crashed]);
-    for _ in 0..4 {
-        shard.stay_silent(&[crashed], NEEDS_MEMBERS).await;
-    }
-    shard.bring_back(&[2]).await;
-    ledger.verify(&shard).await;
-}
-
-/// The machine's memory is as old as its disk, and so agrees with it.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p1_b_a_member_that_comes_back_with_its_memory_and_crashes_does_not_trust_its_disk() {
-    let (mut shard, restored) = (Shard::start(3, "").await, 1);
-    shard.kill(&[2]);
-    let ledger = Ledger::new(&shard);
-    ledger.save(20).await;
-    crate::snapshots::freeze(&shard.members[restored]);
-    let file = shard.members[restored].live_count().unwrap();
-    let memory = std::fs::read(&file).unwrap();
-    shard.members[restored].keep_old_disk();
-    shard.members[restored].signal(Signal::CONT);
-    ledger.save(20).await;
-
-    shard.kill(&[restored]);
-    shard.members[restored].swap_disk(Old);
-    std::fs::write(file, memory).unwrap();
-    shard.launch(&[restored]);
-    for _ in 0..2 {
-        shard.stay_silent(&[restored], NEEDS_MEMBERS).await;
-    }
     shard.bring_back(&[2]).await;
     ledger.verify(&shard).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_member_leaves_one_file_in_memory_when_it_crashes_and_none_when_it_stops() {
-    let mut shard = Shard::start(3, "").await;
+async fn p1_b_two_of_three_that_lack_writes_wait_for_the_third_and_change_nothing() {
+    let mut shard = Shard::with_witnesses(3, "").await;
     let ledger = Ledger::new(&shard);
-    shard.copy_disk_and_kill(0, &[]);
-    for disk in [Intact, Old, Empty] {
-        ledger.save(5).await;
-        let file = eventually_some("it counts", async || shard.members[0].live_count()).await;
-        shard.kill(&[0]);
-        assert!(file.exists());
-        shard.members[0].swap_disk(disk);
-        shard.bring_back(&[0]).await;
-        assert!(!file.exists());
+    shard.copy_disk_and_kill(1, &[0]);
+    ledger.save(20).await;
+    shard.kill(&[1, 2]);
+    shard.members[1].swap_disk(Old);
+    shard.launch(&[0, 1]);
+    // Together they outlast a leap, and the election after it.
+    for _ in 0..2 {
+        shard.stay_silent(&[0, 1], NEEDS_MEMBERS).await;
     }
-    let file = eventually_some("it counts", async || shard.members[0].live_count()).await;
-    shard.members[0].stop(Signal::TERM);
-    assert!(!file.exists());
-}
-
-/// The member runs on another machine for a while. The first still has its old folder, and its count.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn p1_b_a_machine_does_not_vouch_for_a_member_that_has_run_elsewhere_since() {
-    let mut shard = Shard::start(3, "").await;
-    let ledger = Ledger::new(&shard);
-    let file = eventually_some("it counts", async || shard.members[0].live_count()).await;
-    ledger.save(20).await;
-    shard.kill(&[0]);
-    shard.members[0].keep_old_disk();
-    let on_first_machine = file.with_extension("first");
-    std::fs::rename(&file, &on_first_machine).unwrap();
-    shard.bring_back(&[0]).await;
-    ledger.save(20).await;
-
-    shard.cut_power(&[0, 2]);
-    shard.members[0].swap_disk(Old);
-    std::fs::rename(on_first_machine, file).unwrap();
-    shard.launch(&[0]);
-    shard.stay_silent(&[0], NEEDS_MEMBERS).await;
     shard.bring_back(&[2]).await;
     ledger.verify(&shard).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_member_that_stopped_cleanly_votes_though_its_leader_dies_while_it_catches_up() {
-    let mut shard = Shard::start(3, "election_timeout = '1s'").await;
+    let mut shard = Shard::with_witnesses(3, "election_timeout = '1s'").await;
     let ledger = Ledger::new(&shard);
     loop {
         let late = shard.leader_first().await[1];

@@ -196,10 +196,13 @@ async fn p1_h_with_two_domains_down_a_warm_leader_serves_reads_and_the_map_and_c
     let write = Swap::set("unconfirmed", SAVED);
     write.confirm(&gateway).await.expect_err("one note is taken for enough");
     shard.kill_storage(&[0, 1]);
-    shard.kill(&[shard.wait_until_healthy().await]);
+    let dead = shard.wait_until_healthy().await;
+    shard.kill(&[dead]);
 
     assert_eq!(read(&shard, "k").await, SAVED);
     let map = Swap::set("map", SAVED);
+    map.send(&gateway).await.expect_err("one old disk could undo it");
+    shard.launch(&[dead]);
     eventually_some("the map changes", async || map.send(&gateway).await.ok()).await;
     let refusal = write.confirm(&gateway).await;
     assert!(matches!(refusal, Err(Fault::Unavailable(_))), "{refusal:?}");

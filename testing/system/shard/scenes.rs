@@ -61,17 +61,6 @@ impl Shard {
         }
     }
 
-    /// Kills them, and removes what they have left in the machine's memory.
-    pub(crate) fn cut_power(&mut self, indexes: &[usize]) {
-        let mut files = Vec::new();
-        for member in indexes.iter().map(|index| &self.members[*index]) {
-            crate::snapshots::freeze(member);
-            files.extend(member.live_count());
-        }
-        self.kill(indexes);
-        files.iter().for_each(|file| fs::remove_file(file).unwrap());
-    }
-
     pub(crate) fn launch(&mut self, indexes: &[usize]) {
         indexes.iter().for_each(|index| self.members[*index].start());
     }

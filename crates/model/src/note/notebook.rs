@@ -65,8 +65,11 @@ impl Notebook {
     }
 
     /// Says whether the note has changed, or `None` if the ticket is void.
-    pub fn keep(&mut self, Keep { ticket, note }: Keep) -> Option<bool> {
+    pub fn keep(&mut self, Keep { ticket, mut note }: Keep) -> Option<bool> {
         let page = self.pages.iter_mut().find(|page| page.ticket == Some(ticket))?;
+        if let Some((new, old)) = note.as_mut().zip(page.note.as_ref()) {
+            new.era = new.era.max(old.era);
+        }
         Some(std::mem::replace(&mut page.note, note) != page.note)
     }
 

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use keelhaul_model::note::KeptNote;
 use parking_lot::Mutex;
@@ -11,18 +11,16 @@ use prost::Message;
 use raft::eraftpb::Entry;
 use raft_engine::{Command, Engine, LogBatch, MessageExt, ReadableSize};
 
-use super::live_count::{LiveFile, Place};
 use super::log_files::LogFiles;
 use super::sync_count::SyncCount;
-use crate::engine::{Files, LiveCounts, Log, Pledge};
-use crate::member::{DiskError, LogPosition, LogReader, LogState, LogWrite, MemberId, StoredLog};
+use crate::engine::{Files, Log};
+use crate::member::{DiskError, LogPosition, LogReader, LogState, LogWrite, StoredLog};
 
 /// raft-engine holds the logs of many Raft groups, and this is the only one.
 const GROUP: u64 = 1;
 const STATE_KEY: &[u8] = b"state";
 const OWNER_KEY: &[u8] = b"owner";
 const SECRET_KEY: &[u8] = b"secret";
-const PLEDGE_KEY: &[u8] = b"pledge";
 const NOTES_KEY: &[u8] = b"notes";
 /// How many writes the log has had.
 const COUNT_KEY: &[u8] = b"count";
@@ -42,8 +40,6 @@ struct Shared {
     engine: Engine<LogFiles>,
     files: LogFiles,
     sync_count: Mutex<SyncCount>,
-    data_dir: PathBuf,
-    live: OnceLock<LiveFile>,
     /// Held while files are recycled.
     recycling: Mutex<()>,
     /// Last, so that the folder counts as in use until the engine has closed.
@@ -74,7 +70,6 @@ impl MessageExt for RaftEntries {
 
 impl DiskLog {
     pub(super) fn open_at(folder: Arc<dyn Send + Sync>, path: &Path) -> Result<Self, DiskError> {
-        let data_dir = path.parent().unwrap_or(path).canonicalize()?;
         let files = LogFiles::new(path, !SyncCount::exists(path)?)?;
         let config = raft_engine::Config {
             dir: path.to_string_lossy().into_owned(),
@@ -92,8 +87,6 @@ impl DiskLog {
             engine: engine?,
             files,
             sync_count,
-            data_dir,
-            live: OnceLock::new(),
             recycling: Mutex::new(()),
             _folder: folder,
         };
@@ -148,12 +141,7 @@ impl DiskLog {
             batch.put(GROUP, COUNT_KEY.to_vec(), sync_count.next().to_be_bytes().to_vec())?;
             self.0.engine.write(&mut batch, true)
         })?;
-        self.0.live.get().map_or(Ok(()), |live| live.set_writes(sync_count.next()))?;
         Ok(sync_count.advance()?)
-    }
-
-    fn live_place(&self) -> Place {
-        Place::new(&self.0.data_dir, &self.owner().unwrap_or_default())
     }
 }
 
@@ -215,27 +203,6 @@ impl Log for DiskLog {
 
     fn count(&self) -> u64 {
         count_of(&self.0.engine)
-    }
-
-    fn pledge(&self) -> Option<Pledge> {
-        Pledge::decode(&*self.0.engine.get(GROUP, PLEDGE_KEY)?).ok()
-    }
-
-    fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError> {
-        self.write_batch(|batch| batch.put(GROUP, PLEDGE_KEY.to_vec(), pledge.encode_to_vec()))
-    }
-
-    fn keep_live_counts(&self, run: u64) -> std::io::Result<()> {
-        self.live_place().create(run).map(|live| _ = self.0.live.set(live))
-    }
-
-    fn count_received(&self, from: MemberId, count: u64) {
-        // A count that stays too low only keeps the next run from trusting its disk.
-        self.0.live.get().inspect(|live| _ = live.set_received(from, count));
-    }
-
-    fn take_live_counts(&self, run: Option<u64>) -> Option<LiveCounts> {
-        self.live_place().take(run)
     }
 
     fn notes(&self) -> Vec<KeptNote> {

@@ -1,7 +1,6 @@
 //! A member's files: the Raft log in raft-engine, and the store in RocksDB.
 
 mod folder;
-mod live_count;
 mod log;
 mod log_files;
 mod log_format;

@@ -172,6 +172,11 @@ impl Health {
         (Duration::from_micros(late_us.unwrap_or(0)), round_trip.unwrap_or_default())
     }
 
+    /// The last pong of each member that answers.
+    pub(super) fn pongs(&self) -> impl Iterator<Item = (MemberId, &Pong)> {
+        self.peers.iter().map(|(id, peer)| (*id, &peer.pong))
+    }
+
     pub(super) fn has_heard(&self, id: MemberId) -> bool {
         self.peers.contains_key(&id)
     }

@@ -20,6 +20,8 @@ pub enum Message {
     Ping(Ping),
     /// Answers a [`Ping`].
     Pong(Pong),
+    /// To a member that is [`Adrift`].
+    Clearance(Clearance),
 }
 
 /// Asks a member to move to a term, and then to say what its log holds.
@@ -96,6 +98,35 @@ pub struct Pong {
     /// The sender serves the shard, and is sure that its memory has not been restored.
     #[prost(bool, tag = "8")]
     pub vouches: bool,
+    /// If the sender has kept its disk, and has long been without a leader.
+    #[prost(message, optional, tag = "9")]
+    pub adrift: Option<Adrift>,
+}
+
+/// See [`Pong::adrift`].
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+pub struct Adrift {
+    /// The end of its log.
+    #[prost(message, required, tag = "1")]
+    pub log: LogPosition,
+    /// As in its [`RejoinRequest`]s, until it has caught up.
+    #[prost(fixed64, optional, tag = "2")]
+    pub run: Option<u64>,
+}
+
+/// The notes show that a bare majority lacks no write, so it may go on without the other members.
+#[derive(Clone, Copy, PartialEq, prost::Message)]
+#[prost(prost_path = "keelhaul_model::proto")]
+pub struct Clearance {
+    /// The receiver's, which had begun before the witnesses were asked.
+    #[prost(fixed64, optional, tag = "1")]
+    pub run: Option<u64>,
+    /// No member has voted in this term, or in a later one.
+    #[prost(message, required, tag = "2")]
+    pub term: Term,
+    /// The end of the log that was checked.
+    #[prost(message, required, tag = "3")]
+    pub log: LogPosition,
 }
 
 impl Message {
@@ -107,6 +138,7 @@ impl Message {
             Self::RejoinReply(it) => (2, it.encode_to_vec()),
             Self::Ping(it) => (3, it.encode_to_vec()),
             Self::Pong(it) => (4, it.encode_to_vec()),
+            Self::Clearance(it) => (5, it.encode_to_vec()),
         };
         out.push(kind);
         out.extend_from_slice(&fields);
@@ -121,6 +153,7 @@ impl Message {
             2 => RejoinReply::decode(fields).ok().map(Self::RejoinReply),
             3 => Ping::decode(fields).ok().map(Self::Ping),
             4 => Pong::decode(fields).ok().map(Self::Pong),
+            5 => Clearance::decode(fields).ok().map(Self::Clearance),
             _ => None,
         }
     }
@@ -145,6 +178,9 @@ pub(super) struct Payload {
     /// What its leader knew to be [settled](super::Applied::settled).
     #[prost(uint64, tag = "8")]
     pub(super) settled: u64,
+    /// What its leader knew to be [unsecured](super::Applied::unsecured), if it has a checksum.
+    #[prost(uint64, tag = "12")]
+    pub(super) unsecured: u64,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]

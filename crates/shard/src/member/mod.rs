@@ -6,6 +6,7 @@
 
 mod consensus;
 mod health;
+mod leap;
 mod log;
 mod message;
 mod overlay;
@@ -30,9 +31,10 @@ use raft::eraftpb::Entry;
 
 use self::consensus::{Consensus, ELECTION_TICKS};
 use self::health::{Health, STUCK_AFTER, micros};
+use self::leap::{Crew, Leap};
 use self::log::Log;
 use self::message::Payload;
-pub use self::message::{Message, Ping, Pong, RejoinReply, RejoinRequest, effects_of};
+pub use self::message::{Adrift, Clearance, Message, Ping, Pong, RejoinReply, RejoinRequest, effects_of};
 pub use self::overlay::Prefetched;
 use self::proof::{Prover, read_history};
 pub(crate) use self::salvage::apply_whole_log;
@@ -63,6 +65,10 @@ pub struct Member<S, L: LogReader, C> {
     sequencer: Option<Sequencer<C>>,
     /// While it leads, is cold, and is long in committing its first entry.
     scout: Option<Scout>,
+    /// While it has the best log of a bare majority that cannot rejoin.
+    leap: Option<Leap>,
+    /// How many provers it has made.
+    provers: u64,
     /// The last term in which it led, and since when.
     elected: (Term, Instant),
     /// Calls that have not been evaluated, oldest first.
@@ -105,6 +111,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             store,
             sequencer: None,
             scout: None,
+            leap: None,
+            provers: 0,
             elected: (Term::NONE, now),
             waiting: VecDeque::new(),
             newcomers: VecDeque::new(),
@@ -129,6 +137,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             Message::Raft(message) => consensus.on_raft_message(from, *message, now, actions),
             Message::RejoinRequest(request) => consensus.on_rejoin_request(from, request),
             Message::RejoinReply(reply) => consensus.on_rejoin_reply(from, reply, actions),
+            Message::Clearance(clearance) => consensus.leap(clearance),
             Message::Ping(Ping { sent_us }) => {
                 let sync_time = self.sync_time(now);
                 let may_lead = self.consensus.waiting().is_none();
@@ -148,6 +157,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                     applied,
                     late_us,
                     vouches,
+                    adrift: self.consensus.adrift(),
                 };
                 self.actions.push(Action::Send(from, Message::Pong(pong)));
             }
@@ -191,7 +201,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// This has come of a step on the [link](Action::Witness) with this number.
     pub fn witnessed(&mut self, link: u64, heard: Heard, now: Instant) {
-        if let Some(prover) = prover_of(&mut self.sequencer, &mut self.scout) {
+        let leaping = self.leap.as_mut().and_then(|it| it.scout.prover.as_mut());
+        if let Some(prover) = prover_of(&mut self.sequencer, &mut self.scout).or(leaping) {
             prover.hear(link, heard, (now, self.wall_ms), &mut self.actions);
         }
     }
@@ -240,12 +251,6 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         std::mem::replace(&mut self.store, store)
     }
 
-    /// Its disk is known to have all that it has ever promised. It still rejoins as usual, but if
-    /// too few members answer, it goes on without them.
-    pub fn trust_disk(&mut self) {
-        self.consensus.trust_disk();
-    }
-
     /// An operator has said to rejoin with whichever members answer, at the risk of losing writes.
     /// A leader that owes its place to that is cold, and stops the shard if any were confirmed.
     pub fn proceed_without_proof(&mut self) {
@@ -265,12 +270,16 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// Does the work that is due. Nothing is decided by `wall_ms`.
     pub fn advance(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
+        if self.consensus.has_diverged {
+            return Err(DiskError::Damaged("the shard has gone on without its last entries".into()));
+        }
         self.written_keys.clear();
         self.wall_ms = wall_ms;
         self.count_quiet_ticks(now);
         if now >= self.next_tick {
             self.tick(now);
         }
+        self.try_to_leap(now)?;
         // Applying makes room for another entry, and proposing that gives Raft more to send.
         self.drain(now)?;
         if let Some(Sequencer { prover, .. }) = &mut self.sequencer {
@@ -281,6 +290,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                 continuity.restore();
             }
             prover.is_unbroken = continuity.is_unbroken();
+            let (size, majority) = (self.settings.size, self.settings.majority());
+            prover.spread = self.consensus.raft.spread(majority);
+            prover.may_spread = self.health.pongs().count() >= majority.min(size - 1);
         }
         self.propose(now, wall_ms)?;
         self.drain(now)?;
@@ -329,6 +341,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             mark: prover.and_then(Prover::mark),
             is_all_confirmed,
             is_confirmed,
+            last_unawaited: prover.map_or(0, |it| it.last_unawaited),
+            secured: prover.map_or(0, Prover::secured),
             applied: self.store.applied(),
             waiting: self.consensus.waiting(),
             is_full: self.usage.is_full,
@@ -419,6 +433,23 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         }
     }
 
+    fn try_to_leap(&mut self, now: Instant) -> Result<(), DiskError> {
+        let crew = self.consensus.adrift().and_then(|own| Crew::led_by(&self.settings, own, &self.health));
+        if let Some(ended) = self.leap.take_if(|it| crew.as_ref() != Some(&it.crew)) {
+            ended.scout.abandon(now, &mut self.actions);
+        }
+        if let Some(crew) = crew.filter(|_| self.leap.is_none()) {
+            self.leap = Some(Leap { crew, scout: self.new_scout()? });
+        }
+        let Some(leap) = &mut self.leap else { return Ok(()) };
+        leap.advance(&self.settings, &mut self.consensus, now, &mut self.actions)
+    }
+
+    fn new_scout(&mut self) -> Result<Scout, DiskError> {
+        self.provers += 1;
+        Scout::new(self.consensus.term(), self.provers, &self.store)
+    }
+
     fn is_warm(&self) -> bool {
         self.consensus.raft.proven_votes() >= self.settings.majority()
     }
@@ -433,7 +464,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         }
         let is_stuck = now >= self.elected.1 + STUCK_TIMEOUTS * self.election_timeout();
         if is_stuck && !self.is_warm() && self.scout.is_none() {
-            self.scout = Some(Scout::new(self.elected.0, &self.store)?);
+            self.scout = Some(self.new_scout()?);
         }
         let lacks_nothing = self.scout.as_mut().is_some_and(|it| it.lacks_nothing(now));
         Ok(!(self.is_warm() || lacks_nothing) || read_history(&self.store)?.stop.is_some())
@@ -452,13 +483,14 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         }
         let applied = self.store.applied();
         let is_over = |it: &mut Scout| !leads || it.term != term || applied.position.term == term;
-        if let Some(prover) = self.scout.take_if(is_over).and_then(|it| it.prover) {
-            prover.abandon(now, &mut self.actions);
+        if let Some(scout) = self.scout.take_if(is_over) {
+            scout.abandon(now, &mut self.actions);
         }
         if leads && self.sequencer.is_none() && applied.position.term == term {
             // A whole period from now would let frequent elections stop the clock.
             let next_tick = self.clock_moved + self.settings.clock_period;
-            let prover = Prover::new(&self.settings, &self.store, now, &mut self.actions)?;
+            self.provers += 1;
+            let prover = Prover::new(&self.settings, self.provers, &self.store, now, &mut self.actions)?;
             self.sequencer = Some(Sequencer::new(&self.settings, prover, applied, next_tick));
         }
         Ok(())
@@ -484,12 +516,14 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             // Only the leader of this term can have told it that such an entry is committed.
             let is_current = position.term == self.consensus.term();
             let raft = &mut self.consensus.raft;
-            if payload.checksum_before.is_some() && is_current && !raft.is_proven {
-                raft.is_proven = true;
+            if payload.checksum_before.is_some() && is_current {
                 // The links of a member that has started are all new.
-                if !raft.is_leader() {
+                if raft.proven_in.replace(position.term).is_none() && !raft.is_leader() {
                     raft.continuity.restore();
                 }
+            }
+            if payload.checksum_before.is_some() {
+                applied.unsecured = payload.unsecured;
             }
             applied.position = position;
             if let Some(clock_ms) = payload.clock_ms {

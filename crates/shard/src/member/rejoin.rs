@@ -23,13 +23,15 @@
 //! members also survive two empty disks. It is a witness for the others only once all members have
 //! replied, so five survive an empty disk and an old one too: the old one then hears the three that
 //! are sound. `journal/rejoin-term.md` has the alternatives.
+//!
+//! If too few members answer, [a leap](super::leap) takes the place of the first two steps.
 
 use std::collections::BTreeMap;
 
 use keelhaul_model::Term;
 use raft::eraftpb::{Message, MessageType};
 
-use super::{LogPosition, MemberId, RejoinReply, RejoinRequest, Waiting};
+use super::{Clearance, LogPosition, MemberId, RejoinReply, RejoinRequest, Waiting};
 
 /// One member's progress through the steps above.
 #[derive(Debug)]
@@ -103,6 +105,18 @@ impl Rejoin {
         let oldest = self.recent().map(|reply| reply.round).min().unwrap_or(0);
         self.replies.retain(|_, reply| reply.round >= oldest);
         self.advance(own_term);
+    }
+
+    pub(super) fn run(&self) -> u64 {
+        self.request.run
+    }
+
+    /// Takes the term of a leap for its rejoin term, and the log that was checked for its witnesses'.
+    pub(super) fn clear(&mut self, Clearance { run, term, log }: Clearance) {
+        if run == Some(self.run()) && Some(term) > self.bound.map(Term::next) {
+            (self.bound, self.logs) = (Some(Term(term.0.saturating_sub(1))), Some(vec![log]));
+            self.request.term = term;
+        }
     }
 
     fn advance(&mut self, own_term: Term) {

@@ -1,6 +1,6 @@
-//! A cold leader's check of its log, for when it can commit nothing.
+//! A member's check of its log, for when it can commit nothing: before [a leap](super::leap), or as a cold leader.
 //!
-//! It may need a member whose log differs from its own, and that log may have the last copy of confirmed
+//! That leader may need a member whose log differs from its own, and that log may have the last copy of confirmed
 //! writes. So it first asks the witnesses whether its own log, committed or not, lacks any.
 
 use std::time::Instant;
@@ -16,6 +16,8 @@ use super::{Action, Applied, DiskError, LogPosition, LogReader, Settings, Store}
 
 pub(super) struct Scout {
     pub(super) term: Term,
+    /// For its prover.
+    serial: u64,
     /// These are as they will be once the entries that have been read are applied.
     history: History,
     read: Applied,
@@ -24,8 +26,8 @@ pub(super) struct Scout {
 }
 
 impl Scout {
-    pub(super) fn new(term: Term, store: &impl Store) -> Result<Self, DiskError> {
-        Ok(Self { term, history: read_history(store)?, read: store.applied(), prover: None })
+    pub(super) fn new(term: Term, serial: u64, store: &impl Store) -> Result<Self, DiskError> {
+        Ok(Self { term, serial, history: read_history(store)?, read: store.applied(), prover: None })
     }
 
     /// Reads a little more of the log, or asks the witnesses that are due.
@@ -48,10 +50,16 @@ impl Scout {
             }
         }
         if self.read.position == consensus.raft.last() {
-            let new = || Prover::scouting(settings, self.history.clone(), self.read, now, actions);
+            let new = || {
+                Prover::scouting(settings, self.serial, (self.history.clone(), self.read), now, actions)
+            };
             self.prover.get_or_insert_with(new).advance(now, actions);
         }
         Ok(())
+    }
+
+    pub(super) fn abandon<C>(self, now: Instant, actions: &mut Vec<Action<C>>) {
+        self.prover.into_iter().for_each(|prover| prover.abandon(now, actions));
     }
 
     /// Whether enough witnesses have answered, and none knows of a write that the log lacks.

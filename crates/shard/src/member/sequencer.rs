@@ -55,8 +55,15 @@ struct Answer<C> {
     answers: Vec<Bytes>,
     proof: Proof,
     deadline: Instant,
-    /// The index of the write that must be confirmed first.
+    /// The index of the write that must be confirmed first, or only secured.
     awaited: u64,
+}
+
+impl<C> Answer<C> {
+    /// Whether it is to commands that need no proof.
+    fn is_unawaited(&self) -> bool {
+        self.proof == Proof::None && !self.answers.is_empty()
+    }
 }
 
 /// What the next entry is made from, beside its commands.
@@ -184,9 +191,16 @@ impl<C> Sequencer<C> {
     pub(super) fn proposed(&mut self, payload: Payload) -> Vec<u8> {
         let answers = self.in_flight.back_mut().map_or(&mut [][..], |it| &mut it.answers);
         let is_awaited = answers.iter().any(|answer| answer.proof != Proof::None);
-        let data = self.prover.proposed(payload, self.clock_ms, is_awaited);
+        let is_unawaited = answers.iter().any(Answer::is_unawaited);
+        let data = self.prover.proposed(payload, self.clock_ms, (is_awaited, is_unawaited));
         // Even an answer that changes nothing may rest on an earlier write, as a repeat's does.
-        answers.iter_mut().for_each(|answer| answer.awaited = self.prover.awaited(answer.proof));
+        for answer in answers {
+            answer.awaited = if answer.is_unawaited() {
+                self.prover.last_unawaited
+            } else {
+                self.prover.awaited(answer.proof)
+            };
+        }
         data
     }
 
@@ -205,10 +219,11 @@ impl<C> Sequencer<C> {
 
     /// Answers the calls that are confirmed, or have waited too long for that.
     pub(super) fn answer(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
-        let confirmed = self.prover.confirmed();
-        let is_over = |it: &mut Answer<C>| it.awaited <= confirmed || it.deadline <= now;
+        let (confirmed, secured) = (self.prover.confirmed(), self.prover.secured());
+        let is_due = |it: &Answer<C>| it.awaited <= if it.is_unawaited() { secured } else { confirmed };
+        let is_over = |it: &mut Answer<C>| is_due(it) || it.deadline <= now;
         actions.extend(self.unconfirmed.extract_if(.., is_over).map(|it| {
-            let result = (it.awaited <= confirmed).then_some(it.answers);
+            let result = is_due(&it).then_some(it.answers);
             Action::Answer(it.caller, result.ok_or(CallError::Unconfirmed))
         }));
     }

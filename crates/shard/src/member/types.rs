@@ -104,6 +104,10 @@ pub struct Applied {
     /// The writes up to this index are known to be confirmed, but for those that need no proof.
     #[prost(uint64, tag = "8")]
     pub settled: u64,
+    /// The index of the last write that needs no proof, unless that is known to be
+    /// [secured](Status::secured). Otherwise 0.
+    #[prost(uint64, tag = "12")]
+    pub unsecured: u64,
 }
 
 impl Applied {
@@ -322,6 +326,11 @@ pub struct Status {
     pub is_all_confirmed: bool,
     /// The same, leaving out the writes whose answers do not wait for that.
     pub is_confirmed: bool,
+    /// The index of the last of the writes that are left out there, or 0.
+    pub last_unawaited: u64,
+    /// The writes up to this index are confirmed, or on more than a majority. So a bare majority with an
+    /// old disk among it cannot go on without them.
+    pub secured: u64,
     /// How far its store has got.
     pub applied: Applied,
     /// Why it has not yet caught up since it started.
@@ -340,7 +349,10 @@ pub struct Status {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Waiting {
     /// Too few of the others have answered.
-    #[error("it cannot tell whether its disk is up to date until {0} more of the members answer")]
+    #[error(
+        "it cannot tell whether its disk is up to date until {0} more of the members answer, or the \
+         storage nodes' notes show that a majority lacks no write"
+    )]
     Members(usize),
     /// Only an operator can end this.
     #[error("most members have lost their disks, or the shard was never created")]

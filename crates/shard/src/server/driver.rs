@@ -10,7 +10,6 @@ use keelhaul_node::Shutdown;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::pledge::leave_with_machine;
 use super::witnesses::Witnesses;
 use super::{Event, INBOX_EVENTS, Member, Run};
 use crate::engine::{Database, Engine, Log};
@@ -24,18 +23,13 @@ const OWN_REPLIES: usize = 2;
 pub(super) struct Driver<E: Engine> {
     run: Arc<Run<E>>,
     member: Member<E>,
-    writer: std::sync::mpsc::SyncSender<Chore>,
-    /// Once it has caught up, it is to leave a [pledge](super::pledge) with its machine.
-    owes_pledge: bool,
+    writer: std::sync::mpsc::SyncSender<LogWrite>,
     /// The task that is copying another member's store.
     copying: Option<AbortOnDropHandle<()>>,
     /// How many copies have failed. Each next one is asked of another member.
     failed_copies: u64,
     witnesses: Witnesses,
 }
-
-/// A write to the log, and the run whose pledge is to follow it, if any.
-type Chore = (LogWrite, Option<u64>);
 
 impl<E: Engine> Driver<E> {
     pub(super) fn new(run: Arc<Run<E>>, member: Member<E>) -> Result<Self, DiskError> {
@@ -45,7 +39,6 @@ impl<E: Engine> Driver<E> {
         let thread = std::thread::Builder::new().name("catalog-log".into());
         thread.spawn(move || write_log(&log, &writes, &inbox, |took| syncs.observe(took)))?;
         Ok(Self {
-            owes_pledge: run.server.settings.size == 3,
             run,
             member,
             writer,
@@ -133,7 +126,6 @@ impl<E: Engine> Driver<E> {
                 let _ = caller.send(self.member.standing());
             }
             Event::HandOver(fit) => _ = self.member.hand_over_among(|id| fit.contains(&id)),
-            Event::DiskIsCurrent => self.member.trust_disk(),
             Event::ProceedWithoutProof => self.member.proceed_without_proof(),
             Event::Failed(error) => return Err(error),
         }
@@ -161,11 +153,14 @@ impl<E: Engine> Driver<E> {
         let old = std::mem::replace(&mut *self.run.status.write(), status);
         server.metrics.applied_entries.set(status.applied.position.index as i64);
         server.metrics.applied_checksum.set(status.applied.checksum.into());
+        if old.last_unawaited > old.secured && old != status {
+            self.run.status_changed.notify_waiters();
+        }
         if (old.term, old.leader, old.waiting) == (status.term, status.leader, status.waiting) {
             return;
         }
         self.run.subscribers.dismiss_all();
-        self.run.leader_changed.notify_waiters();
+        self.run.status_changed.notify_waiters();
         if status.waiting.is_none() {
             self.run.creation.has_caught_up();
         }
@@ -184,16 +179,13 @@ impl<E: Engine> Driver<E> {
 
     fn act(&mut self, mut is_idle: bool) -> Result<(), DiskError> {
         let mut answers = Vec::new();
-        let may_pledge = self.owes_pledge && self.member.status().waiting.is_none();
         for action in self.member.take_actions() {
             is_idle &= matches!(action, Action::Answer(..));
             match action {
                 Action::Send(to, message) => self.run.peers.send(to, message),
                 // If the thread has ended, its error is in the inbox.
                 Action::Write(write) => {
-                    let pledges = may_pledge && std::mem::take(&mut self.owes_pledge);
-                    let chore = (write, pledges.then(|| self.run.tallies.own_run()));
-                    if let Err(std::sync::mpsc::TrySendError::Full(_)) = self.writer.try_send(chore)
+                    if let Err(std::sync::mpsc::TrySendError::Full(_)) = self.writer.try_send(write)
                     {
                         return Err(DiskError::Failed("writes to the log do not end".into()));
                     }
@@ -251,18 +243,15 @@ impl<E: Engine> Drop for Driver<E> {
 /// Writes what has queued while the last sync was under way, until the driver ends.
 fn write_log<E: Engine>(
     log: &E::Log,
-    writes: &std::sync::mpsc::Receiver<Chore>,
+    writes: &std::sync::mpsc::Receiver<LogWrite>,
     inbox: &mpsc::Sender<Event<E>>,
     observe: impl Fn(f64),
 ) {
     let mut next = None;
     while let Some(first) = next.take().or_else(|| writes.recv().ok()) {
-        let (batch, pledges): (Vec<_>, Vec<_>) =
-            std::iter::once(first).chain(writes.try_iter()).collect();
+        let batch = Vec::from_iter(std::iter::once(first).chain(writes.try_iter()));
         let (began, last) = (Instant::now(), batch.last().map_or(0, |write| write.number));
-        let pledge =
-            |()| pledges.into_iter().flatten().try_for_each(|run| leave_with_machine(log, run));
-        if let Err(error) = log.write(&batch).and_then(pledge) {
+        if let Err(error) = log.write(&batch) {
             let _ = inbox.blocking_send(Event::Failed(error));
             return;
         }

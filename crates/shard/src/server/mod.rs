@@ -14,7 +14,6 @@ mod metrics;
 mod neighbours;
 mod notes;
 mod peers;
-mod pledge;
 mod reads;
 mod recovery;
 mod refill;
@@ -43,7 +42,7 @@ use self::metrics::Metrics;
 use self::peers::Peers;
 use self::recovery::Holdings;
 pub(crate) use self::recovery::enter;
-use self::state::{Caller, Event, Held, INBOX_EVENTS, Member, Run};
+use self::state::{Caller, Event, INBOX_EVENTS, Member, Run};
 pub(crate) use self::state::{Server, Threads};
 use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
@@ -63,7 +62,7 @@ impl Server {
         threads: Threads,
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
-        let (workers, pledges) = (Handle::current(), Held::default());
+        let workers = Handle::current();
         let _buffers = node.budget().set_aside(config.set_aside_bytes());
         let _buffers =
             _buffers.ok_or_else(|| Error::Config("`node.memory` is too small".into()))?;
@@ -73,7 +72,6 @@ impl Server {
             node,
             members,
             metrics,
-            pledges,
             workers,
             threads,
             _buffers,
@@ -88,10 +86,10 @@ impl Server {
         shutdown: &Shutdown,
     ) -> Result<(), Error> {
         let (mut folder, mut last_unreadable) = (None, None);
-        let (mut pause, mut synced) = (Duration::ZERO, None);
+        let mut pause = Duration::ZERO;
         while !shutdown.is_cancelled() {
             let began = Instant::now();
-            let error = match self.run_once(&mut folder, &mut synced, &open, shutdown).await {
+            let error = match self.run_once(&mut folder, &open, shutdown).await {
                 Err(Error::Disk(error)) => error,
                 result => return result,
             };
@@ -117,7 +115,6 @@ impl Server {
             if is_damaged && self.settings.size == 1 {
                 return Err(error.into());
             }
-            synced.take_if(|_| is_damaged || matches!(error, DiskError::OtherCreation));
             if let (Some(folder), DiskError::OtherCreation) = (folder.clone(), &error) {
                 match blocking(move || Ok(folder.set_aside_for_good()?)).await {
                     Ok(()) => tracing::warn!("moved the files to kept/, to start with none"),
@@ -141,11 +138,9 @@ impl Server {
         Ok(())
     }
 
-    /// `synced` is how many writes the log had at the end of the last run, if that had forgotten nothing.
     async fn run_once<E: Engine>(
         self: &Arc<Self>,
         folder: &mut Option<Arc<E>>,
-        synced: &mut Option<u64>,
         open: impl Fn(&Config) -> Result<Arc<E>, Error>,
         shutdown: &Shutdown,
     ) -> Result<(), Error> {
@@ -168,24 +163,16 @@ impl Server {
 
         let stored = (log.clone(), log.stored()?);
         let (settings, now) = (self.config.settings()?, Instant::now());
-        let mut member = Member::<E>::start(settings, rand::random(), store, stored, now)?;
+        let member = Member::<E>::start(settings, rand::random(), store, stored, now)?;
         let ((inbox, events), (peers, outboxes)) =
             (mpsc::channel(INBOX_EVENTS), Peers::new(&self.settings));
         let run = Run::new(self.clone(), folder, log, &member, inbox, peers)?;
-        let is_current =
-            synced.is_some_and(|it| run.log.count() >= it) || run.redeem_pledge().await;
-        if is_current {
-            member.trust_disk();
-        }
 
         let (tls, budget) = (self.node.server_tls(), self.node.budget().clone());
         let transport = keelhaul_mux::Server { tls, budget, config: protocol::transport() };
         let listener = self.node.listen()?;
         // Each is a task of its own, so that none waits for another. They all end with this run.
         let mut tasks = tokio::task::JoinSet::new();
-        if let Some(crashed) = run.take_over_machine() {
-            tasks.spawn(run.clone().succeed(crashed));
-        }
         let (shown, retire) = (run.clone(), stop.clone());
         let service =
             Recoverable::new(Some(run.clone()), move || Holdings::of(&shown, &retire).host());
@@ -205,15 +192,9 @@ impl Server {
         let result = task::spawn_on(self.threads.raft.clone(), driver).await;
         let result = result.expect("a member cannot go on after its driver has panicked");
         tasks.shutdown().await;
-        run.log.take_live_counts(None);
         if result.is_ok() && !shutdown.is_cancelled() {
             drop(links);
             return Holdings::of(&run, &stop).serve_retired(shutdown).await;
-        }
-        let has_forgotten_nothing = is_current || run.status.read().waiting.is_none();
-        *synced = has_forgotten_nothing.then(|| run.log.count());
-        if has_forgotten_nothing && result.is_ok() {
-            run.leave_pledge().await;
         }
         match result {
             Err(error) if run.needs_new_log.load(Ordering::SeqCst) && !run.folder.is_gone() => {

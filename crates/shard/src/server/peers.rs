@@ -21,7 +21,7 @@ use super::creation::{Creation, Introduction};
 use super::tally::{Tally, Verdict};
 use super::{Caller, Event, Run};
 use crate::MemberConfig;
-use crate::engine::{Engine, Log, Marks};
+use crate::engine::{Engine, Marks};
 use crate::member::{DiskError, MemberId, Message, Settings};
 use crate::timers::RETRY_AFTER;
 
@@ -55,7 +55,7 @@ pub(super) struct Hello {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Purpose {
     Link,
-    /// A copy of a store, or a pledge.
+    /// A copy of a store.
     Errand,
 }
 
@@ -161,11 +161,7 @@ impl<E: Engine> Run<E> {
                 let connection = self.dial(&member, Purpose::Link).await?;
                 *peer.connection.lock() = Some(connection.clone());
                 linked_at = Some(Instant::now());
-                let tally = || {
-                    let tally = self.tallies.to_send(id);
-                    self.log.count_received(id, tally.received());
-                    tally
-                };
+                let tally = || self.tallies.to_send(id);
                 send_messages(&connection, &mut outbox, &self.creation, tally).await
             };
             let ended = tokio::select! {
@@ -222,9 +218,6 @@ impl<E: Engine> Run<E> {
                 } else if let Some(message) = Message::decode(&bytes.into()).filter(|_| is_current)
                 {
                     self.tallies.count(id);
-                    if matches!(message, Message::RejoinRequest(_)) {
-                        self.server.pledges.take(id);
-                    }
                     self.tell(Event::Message(id, message)).await;
                 }
             }

@@ -115,16 +115,6 @@ impl<E: Engine> Service for Run<E> {
             (Some(Operation::CopyStore(at_least)), Caller::Member(..)) => {
                 return self.send_store(*at_least, &stream).await;
             }
-            (Some(Operation::KeepPledge(token)), Caller::Member(id, ..)) => {
-                self.server.pledges.keep(*id, *token);
-                Ok(self.verdict(true))
-            }
-            (Some(Operation::RedeemPledge(token)), Caller::Member(id, ..)) => {
-                Ok(self.verdict(self.server.pledges.take(*id) == Some(*token)))
-            }
-            (Some(Operation::AreSuccessive(runs)), Caller::Member(id, ..)) => {
-                Ok(self.verdict(self.tallies.run_before(*id, runs.present) == Some(runs.earlier)))
-            }
             (Some(Operation::Subscribe(())), Caller::Writer(_)) => {
                 // It joins first, since the driver dismisses subscribers after the leader changes.
                 let subscriber = self.subscribers.join();
@@ -208,7 +198,7 @@ impl<E: Engine> Run<E> {
     /// Waits until this member knows a leader of `term`, or of a later one.
     async fn until_led_in(&self, term: Term) {
         loop {
-            let (changed, status) = (self.leader_changed.notified(), *self.status.read());
+            let (changed, status) = (self.status_changed.notified(), *self.status.read());
             if status.leader.is_some() && status.term >= term {
                 return;
             }
@@ -216,9 +206,18 @@ impl<E: Engine> Run<E> {
         }
     }
 
-    fn verdict(&self, is_yes: bool) -> Response {
-        let answers = Vec::from_iter(is_yes.then(Bytes::new));
-        Response { answers, ..self.response(&self.status.read()) }
+    /// Waits until this member, as the leader of `term`, has [secured](Status::secured) `index`.
+    async fn until_secured(&self, term: Term, index: u64, deadline: Instant) -> Result<(), Fault> {
+        loop {
+            let (changed, status) = (self.status_changed.notified(), *self.status.read());
+            if status.term != term || status.leader != Some(self.server.settings.id) {
+                return Err(CallError::NotLeader.into());
+            } else if status.secured >= index {
+                return Ok(());
+            } else if tokio::time::timeout_at(deadline.into(), changed).await.is_err() {
+                return Err(Fault::Unavailable(CallError::Unconfirmed.to_string()));
+            }
+        }
     }
 
     fn explain(&self, reason: Waiting) -> String {
@@ -318,11 +317,13 @@ impl<E: Engine> Run<E> {
         }
         let mut found = self.find(&read.queries, terms.deadline).await?;
         // This one is taken last, so it knows of every write that was read.
-        let Status { is_all_confirmed, mut is_confirmed, .. } = *self.status.read();
+        let Status { is_all_confirmed, mut is_confirmed, last_unawaited, .. } = *self.status.read();
         let lacks_witnesses = status.mark.is_none() && terms.proof != Proof::None;
         if lacks_witnesses || terms.proof == Proof::Confirmed && !is_all_confirmed {
             self.execute(Vec::new(), Terms { shown: None, is_first: false, ..terms }).await?;
             is_confirmed = true;
+        } else if terms.proof == Proof::None {
+            self.until_secured(status.term, last_unawaited, terms.deadline).await?;
         } else if terms.proof == Proof::Usual && session.serves_clients {
             // To wait here would hold up the rest of the batch, and the batches behind it.
             for (found, query) in found.iter_mut().zip(&read.queries) {

@@ -1,6 +1,5 @@
 //! What the server's tasks share, and what they tell the driver.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -9,7 +8,7 @@ use keelhaul_catalog::transport::Fault;
 use keelhaul_model::note::{Order, Standing};
 use keelhaul_mux::Charge;
 use keelhaul_node::{LinkThread, LinkThreads, Node};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
@@ -50,8 +49,6 @@ pub(super) enum Event<E: Engine> {
     Order(Order, oneshot::Sender<Option<Standing>>),
     /// One of these members should lead.
     HandOver(Vec<MemberId>),
-    /// The disk has been shown to have all that this member has ever promised.
-    DiskIsCurrent,
     ProceedWithoutProof,
     Failed(DiskError),
 }
@@ -64,7 +61,6 @@ pub(crate) struct Server {
     /// In the order of their ids, with their present addresses.
     pub(super) members: watch::Receiver<Vec<MemberConfig>>,
     pub(super) metrics: Metrics,
-    pub(super) pledges: Held,
     pub(super) workers: Handle,
     pub(super) threads: Threads,
     /// For the buffers of its store and its log.
@@ -89,8 +85,8 @@ pub(super) struct Run<E: Engine> {
     /// The member's, as of the driver's last step.
     pub(super) status: RwLock<Status>,
     pub(super) unconfirmed: Unconfirmed,
-    /// Wakes its waiters when the term or the leader in `status` has changed.
-    pub(super) leader_changed: Notify,
+    /// Wakes its waiters when the term or the leader in `status` has changed, or a write may have been secured.
+    pub(super) status_changed: Notify,
     pub(super) inbox: mpsc::Sender<Event<E>>,
     pub(super) peers: Peers,
     pub(super) creation: Creation,
@@ -141,7 +137,7 @@ impl<E: Engine> Run<E> {
             server,
             folder,
             log,
-            leader_changed: Notify::new(),
+            status_changed: Notify::new(),
             inbox,
             peers,
             reads: Reads::default(),
@@ -156,20 +152,5 @@ impl<E: Engine> Run<E> {
     /// If the driver has ended, so has this run, and the event is of no use.
     pub(super) async fn tell(&self, event: Event<E>) {
         let _ = self.inbox.send(event).await;
-    }
-}
-
-/// The pledges that other members have left with this one. They are only in memory, where no old
-/// disk can bring one back.
-#[derive(Default)]
-pub(super) struct Held(Mutex<BTreeMap<MemberId, u64>>);
-
-impl Held {
-    pub(super) fn keep(&self, from: MemberId, token: u64) {
-        self.0.lock().insert(from, token);
-    }
-
-    pub(super) fn take(&self, from: MemberId) -> Option<u64> {
-        self.0.lock().remove(&from)
     }
 }

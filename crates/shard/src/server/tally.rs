@@ -5,9 +5,6 @@
 //! sends. It is told in turn the highest count that the other has heard of. No connection outlasts a
 //! snapshot, and a count rises only by messages that come after a [`Tally`]. So a member that has gone
 //! back is ignored by one that heard from it since, and learns why before it acts on a word of theirs.
-//!
-//! A run that follows a crash goes on from the counts in its machine's memory. They cannot rise before
-//! the other member has heard them, so that one sees whether they are from a snapshot.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -31,10 +28,6 @@ pub(super) struct Tally {
 impl Tally {
     /// Its first byte on a link, which no kind of [`Message`](crate::member::Message) has.
     pub(super) const KIND: u8 = 0x81;
-
-    pub(super) fn received(&self) -> u64 {
-        self.own.received
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, prost::Message)]
@@ -72,33 +65,12 @@ struct Peer {
     /// In the order in which they were first heard.
     runs: VecDeque<Count>,
     last_heard: Option<Count>,
-    /// What `received` was when it last heard another run than that one.
-    changed_at: u64,
-    /// That run has answered since then, so its words are not the late ones of an earlier run.
-    is_last: bool,
-    /// The run that it heard before that one, if that was the last in this sense, and that one went on from its count.
-    before: Option<u64>,
 }
 
 impl Tallies {
     pub(super) fn new(log_writes: u64) -> Self {
         let start = Count { run: rand::random(), began: log_writes, received: 0 };
         Self { start, peers: Mutex::default() }
-    }
-
-    pub(super) fn own_run(&self) -> u64 {
-        self.start.run
-    }
-
-    pub(super) fn go_on_from(&self, received: BTreeMap<MemberId, u64>) {
-        let peer = |(id, received)| (id, Peer { received, ..Peer::default() });
-        *self.peers.lock() = received.into_iter().map(peer).collect();
-    }
-
-    /// The run of a member that outlived all others that were heard before its `present` one, if that is known.
-    pub(super) fn run_before(&self, of: MemberId, present: u64) -> Option<u64> {
-        let peers = self.peers.lock();
-        peers.get(&of).filter(|peer| peer.last_heard.is_some_and(|it| it.run == present))?.before
     }
 
     pub(super) fn to_send(&self, to: MemberId) -> Tally {
@@ -116,13 +88,6 @@ impl Tallies {
     pub(super) fn judge(&self, from: MemberId, Tally { own: theirs, yours }: Tally) -> Verdict {
         let mut peers = self.peers.lock();
         let peer = peers.entry(from).or_default();
-        if peer.last_heard.is_none_or(|last| last.run != theirs.run) {
-            let goes_on = |last: &Count| peer.is_last && theirs.received >= last.received;
-            peer.before = peer.last_heard.filter(goes_on).map(|last| last.run);
-            (peer.changed_at, peer.is_last) = (peer.received, false);
-        }
-        peer.is_last |=
-            yours.is_some_and(|own| own.run == self.start.run && own.received > peer.changed_at);
         let known = peer.hear(theirs);
         match yours {
             Some(own) if own.run != self.start.run => Verdict::Ignore,
@@ -187,27 +152,5 @@ mod tests {
         send(&earlier, &other);
         assert_eq!(send(&other, &later), Verdict::Ignore);
         talk(&later, &other);
-        assert_eq!(other.run_before(PEER, later.own_run()), None);
-        let next = after_crash(&later);
-        send(&next, &other);
-        assert_eq!(other.run_before(PEER, next.own_run()), Some(later.own_run()));
-    }
-
-    fn after_crash(of: &Tallies) -> Tallies {
-        let next = Tallies::new(12);
-        next.go_on_from([(PEER, of.to_send(PEER).received())].into());
-        next
-    }
-
-    #[test]
-    fn a_run_that_goes_on_from_a_snapshot_is_no_successor_however_much_it_is_told() {
-        let (member, other) = (Tallies::new(5), Tallies::new(5));
-        talk(&member, &other);
-        let next = after_crash(&member);
-        talk(&member, &other);
-        (0..10).for_each(|_| assert_eq!(send(&other, &next), Verdict::Ignore));
-        talk(&next, &other);
-        talk(&next, &other);
-        assert_eq!(other.run_before(PEER, next.own_run()), None);
     }
 }

@@ -5,11 +5,13 @@
 //! the shard must then serve nobody, or get the write back.
 //!
 //! - `scenario` is the course of a history: one disaster after another.
+//! - `minority` is a part of it in which at most one disk is old.
 //! - `world` carries messages and calls, and judges the answers.
 //! - `process` runs a member, and can bring it back with its memory.
 //! - `lost_marks` knows which stops an earlier rollback excuses.
 
 mod lost_marks;
+mod minority;
 mod process;
 mod scenario;
 mod world;
@@ -24,6 +26,8 @@ use self::world::World;
 pub enum Check {
     /// Whoever answers a call has every write that was confirmed before the call began.
     Confirmed,
+    /// While at most one disk is old, a term has at most one leader.
+    OneLeader,
     /// A shard that has stopped overwrites no log.
     Preserved,
     /// If an old storage disk beside a silent node hides a loss, that shows once the node is back.
@@ -48,10 +52,11 @@ pub struct Report {
 }
 
 /// What any long run must have seen.
-pub const EVENTS: [&str; 12] = [
+pub const EVENTS: [&str; 13] = [
     "every storage node went back",
     "a warm leader passed a silent node over",
     "a history forked",
+    "a bare majority served",
     "a shard stopped",
     "a shard on old disks served",
     "the latest disks were put back",

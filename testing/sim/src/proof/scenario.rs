@@ -56,9 +56,12 @@ impl World {
         self.order_list();
         self.start_all_but(&Nodes::new());
         self.require_service("at first")?;
-        for _ in 0..ROUNDS {
+        for round in 0..ROUNDS {
             if self.members.len() > 1 && self.rng.chance(0.2) {
                 self.fail_over()?;
+            }
+            if self.members.len() > 1 && round == 0 && self.rng.chance(0.5) {
+                self.lose_minorities()?;
             }
             if self.members.len() > 1 && self.rng.chance(0.05) {
                 return self.fork();
@@ -392,7 +395,7 @@ impl World {
         standing.filter(|_| is_over).ok_or((Check::Recovery, what))
     }
 
-    fn require_service(&mut self, when: &str) -> Verdict {
+    pub(super) fn require_service(&mut self, when: &str) -> Verdict {
         require_open(&self.await_outcome()?, when)
     }
 
@@ -418,7 +421,7 @@ impl World {
         }
     }
 
-    fn put_in(&mut self, seat: usize, disk: Disk) {
+    pub(super) fn put_in(&mut self, seat: usize, disk: Disk) {
         self.crash(seat);
         self.members[seat].disk = disk;
     }
@@ -455,7 +458,7 @@ impl World {
         self.rng.choose_multiple(nodes.iter().copied(), count).into_iter().collect()
     }
 
-    fn wait(&mut self, millis: &[u64]) -> Verdict {
+    pub(super) fn wait(&mut self, millis: &[u64]) -> Verdict {
         let most = Duration::from_millis(self.rng.pick(millis));
         let time = self.rng.up_to(most);
         self.run_for(time)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use keelhaul_model::ShardId;
+use keelhaul_model::{ShardId, Term};
 use keelhaul_model::note::{Author, KeptNote, Notebook, Order, Standing, Witness, WitnessList};
 use keelhaul_shard::member::{Action, Heard, MemberId, Settings, Step, Store};
 
@@ -86,6 +86,9 @@ pub(super) struct World {
     pub(super) has_hidden_loss: bool,
     /// Some leader has had the shard open since this was last cleared.
     pub(super) has_opened: bool,
+    /// While at most one disk is old: the seat of each term's leader. Even a write that needs no proof
+    /// must then last, once it is answered.
+    pub(super) leaders: Option<BTreeMap<Term, usize>>,
     pub(super) lost_marks: Vec<LostMark>,
     pub(super) events: BTreeSet<&'static str>,
     pub(super) trace: Option<String>,
@@ -117,6 +120,7 @@ impl World {
             may_hide_loss: false,
             has_hidden_loss: false,
             has_opened: false,
+            leaders: None,
             lost_marks: Vec::new(),
             events: BTreeSet::new(),
             trace: keeps_trace.then(String::new),
@@ -360,7 +364,14 @@ impl World {
             self.install_empty(seat);
             return Ok(());
         };
-        self.has_opened |= process.member.status().is_serving;
+        let status = process.member.status();
+        self.has_opened |= status.is_serving;
+        if let Some(leaders) = &mut self.leaders
+            && status.leader == Some(MemberId(seat as u64 + 1))
+            && leaders.insert(status.term, seat).is_some_and(|other| other != seat)
+        {
+            return Err((Check::OneLeader, format!("term {} has had two leaders", status.term)));
+        }
         let (rest, must_sync) =
             (process.member.next_wake(now) - now, !was_syncing && !process.unsynced.is_empty());
         let wake = self.now + rest + Duration::from_micros(1);
@@ -435,7 +446,7 @@ impl World {
             self.has_hidden_loss = true;
         }
         self.members[seat].has_answered = true;
-        if request.is_awaited {
+        if request.is_awaited || request.is_write && self.leaders.is_some() {
             self.note(format_args!("m{} confirms {}", seat + 1, request.number));
             self.confirmed.push(request.number);
         }

@@ -63,7 +63,7 @@ pub struct Request {
     #[prost(bool, tag = "2")]
     pub relay: bool,
     /// With none, the member only gives its status.
-    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 8, 9, 16, 17, 18")]
+    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 16, 17")]
     pub operation: Option<Operation>,
     /// The latest that the caller has been given. A shard that lacks it stops.
     #[prost(message, optional, tag = "14")]
@@ -118,13 +118,6 @@ pub enum Operation {
     /// Report changes to keys. Each block of both bodies is a [`Notice`], and neither ends.
     #[prost(message, tag = "7")]
     Subscribe(()),
-    /// Among members only: the caller is stopping, and will show this number at its next start.
-    /// The response has one empty answer if it is kept.
-    #[prost(fixed64, tag = "8")]
-    KeepPledge(u64),
-    /// Among members only: the response has one empty answer if this number was still kept.
-    #[prost(fixed64, tag = "9")]
-    RedeemPledge(u64),
     /// Give the leader an order. The response has its [`Standing`].
     #[prost(message, tag = "16")]
     Order(Order),
@@ -132,21 +125,6 @@ pub enum Operation {
     /// the member can reach.
     #[prost(message, tag = "17")]
     Reach(keelhaul_model::note::WitnessList),
-    /// Among members only: the response has one empty answer if no run of the caller's was heard between
-    /// these two.
-    #[prost(message, tag = "18")]
-    AreSuccessive(Runs),
-}
-
-/// The random numbers of two runs of a member.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub struct Runs {
-    /// One that has crashed.
-    #[prost(fixed64, tag = "1")]
-    pub earlier: u64,
-    /// The one that asks.
-    #[prost(fixed64, tag = "2")]
-    pub present: u64,
 }
 
 /// The credit that each end of a [subscription's](Operation::Subscribe) stream keeps open.

@@ -15,12 +15,15 @@ use keelhaul_model::defect::Defect;
 use raft::eraftpb::{self, Entry, MessageType};
 
 pub(super) use self::node::ELECTION_TICKS;
-use self::node::Raft;
+use self::node::{Raft, may_replace};
 use self::suspicion::Suspicion;
 use super::log::Log;
 use super::rejoin::Rejoin;
 use super::{Action, DiskError, LogPosition, LogReader, MemberId, Message, Settings, Waiting};
-use super::{RejoinReply, RejoinRequest};
+use super::{Adrift, Clearance, RejoinReply, RejoinRequest};
+
+/// So long without a leader, a member is [`Adrift`]. A rejoin and an election take less.
+const ADRIFT_TICKS: usize = 2 * ELECTION_TICKS;
 
 pub(super) struct Consensus<L: LogReader> {
     pub(super) raft: Raft<L>,
@@ -29,8 +32,9 @@ pub(super) struct Consensus<L: LogReader> {
     contest: Option<Contest>,
     /// Until this member has caught up.
     rejoin: Option<Rejoin>,
-    /// If its disk is known to be current: for how many more ticks it waits for witnesses, or for a leader.
-    patience: Option<usize>,
+    leaderless_ticks: usize,
+    /// A leader that lacks no confirmed write has other entries than this member has committed.
+    pub(super) has_diverged: bool,
 }
 
 /// Followers that suspect their leader all stand at once. So that they do not split the vote, each
@@ -52,12 +56,30 @@ impl<L: LogReader> Consensus<L> {
         }
         let raft = Raft::new(settings, log, applied);
         let (suspicion, settings) = (Suspicion::new(settings), settings.clone());
-        Self { raft, suspicion, settings, contest: None, rejoin, patience: None }
+        Self { raft, suspicion, settings, contest: None, rejoin, leaderless_ticks: 0, has_diverged: false }
     }
 
     /// The current term, or none while this member may have voted in a later one than it knows of.
     pub(super) fn term(&self) -> Term {
         if self.has_rejoin_term() { self.raft.term() } else { Term::NONE }
+    }
+
+    /// The term that is on its disk, or is about to be.
+    pub(super) fn own_term(&self) -> Term {
+        self.raft.term()
+    }
+
+    pub(super) fn adrift(&mut self) -> Option<Adrift> {
+        let is_adrift = self.leaderless_ticks >= ADRIFT_TICKS && self.raft.leader().is_none();
+        let (log, run) = (self.raft.last(), self.rejoin.as_ref().map(Rejoin::run));
+        (is_adrift && self.raft.log().is_intact()).then_some(Adrift { log, run })
+    }
+
+    /// See [`leap`](super::leap).
+    pub(super) fn leap(&mut self, clearance: Clearance) {
+        self.rejoin.iter_mut().for_each(|rejoin| rejoin.clear(clearance));
+        self.raft.raise_term(clearance.term);
+        self.leaderless_ticks = 0;
     }
 
     fn has_rejoin_term(&self) -> bool {
@@ -68,16 +90,8 @@ impl<L: LogReader> Consensus<L> {
         self.rejoin.as_ref().map(|rejoin| rejoin.waiting(self.raft.leader().is_some()))
     }
 
-    pub(super) fn trust_disk(&mut self) {
-        self.patience = self.raft.log().is_intact().then_some(2 * ELECTION_TICKS);
-    }
-
     pub(super) fn tick(&mut self) {
-        let waits = usize::from(self.raft.leader().is_none());
-        self.patience = self.patience.map(|ticks| ticks.saturating_sub(waits));
-        if self.patience == Some(0) {
-            self.rejoin = None;
-        }
+        self.leaderless_ticks = if self.raft.leader().is_some() { 0 } else { self.leaderless_ticks + 1 };
         if self.has_rejoin_term() {
             self.raft.tick();
         }
@@ -205,6 +219,10 @@ impl<L: LogReader> Consensus<L> {
         // A message with no term is a proposal, which only the leader itself may make.
         if !is_addressed || !is_admitted || message.term == 0 || self.raft.must_withstand(&message)
         {
+            return;
+        }
+        if self.raft.is_contradicted_by(&message) {
+            self.has_diverged |= may_replace(&message);
             return;
         }
         // Rejoining relies on no member entering a term before a majority has reached the one

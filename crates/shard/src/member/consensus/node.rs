@@ -10,6 +10,7 @@ use raft::eraftpb::{self, Entry, MessageType};
 use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 
 use super::continuity::Continuity;
+use crate::member::leap::era_of;
 use crate::member::log::Log;
 use crate::member::writes::Writes;
 use crate::member::{
@@ -35,6 +36,10 @@ const PROVEN: &[u8] = b"proven";
 /// The context of entries, or of a snapshot, that may replace those which the receiver has.
 const REPLACES: &[u8] = b"replaces";
 
+pub(super) fn may_replace(message: &eraftpb::Message) -> bool {
+    message.context == REPLACES
+}
+
 pub(crate) struct Raft<L: LogReader> {
     node: RawNode<Log<L>>,
     pub(crate) writes: Writes,
@@ -42,9 +47,8 @@ pub(crate) struct Raft<L: LogReader> {
     pub(super) replies: Vec<(MemberId, Message)>,
     /// Of the last batch of work that was taken from raft-rs.
     last_ready: u64,
-    /// It has caught up with a leader that had opened the shard, since it started. So its disk is no
-    /// old copy.
-    pub(crate) is_proven: bool,
+    /// The term in which it last had an entry from a leader that had opened the shard, since it started.
+    pub(crate) proven_in: Option<Term>,
     pub(crate) continuity: Continuity,
     /// The term in which it leads a shard that is known to lack no confirmed write, if it does.
     pub(crate) replaces_in: Option<Term>,
@@ -78,7 +82,7 @@ impl<L: LogReader> Raft<L> {
             writes: Writes::default(),
             replies: Vec::new(),
             last_ready: 0,
-            is_proven: false,
+            proven_in: None,
             continuity: Continuity::default(),
             replaces_in: None,
             proven_votes: Default::default(),
@@ -224,7 +228,7 @@ impl<L: LogReader> Raft<L> {
                 message.context = REPLACES.into();
             }
             MessageType::MsgRequestVoteResponse
-                if self.is_proven && self.continuity.is_sure_of(to) =>
+                if self.is_proven() && self.continuity.is_sure_of(to) =>
             {
                 message.context = PROVEN.into();
             }
@@ -241,10 +245,15 @@ impl<L: LogReader> Raft<L> {
         Some(MemberId(self.node.raft.leader_id)).filter(|id| id.0 != raft::INVALID_ID)
     }
 
+    /// Whether its disk is known to be no old copy, and its log to have what a leap may have left in a tail.
+    pub(crate) fn is_proven(&self) -> bool {
+        self.proven_in.is_some_and(|term| era_of(term) == era_of(self.term()))
+    }
+
     /// How many proven members have voted for this one in this term, itself included.
     pub(crate) fn proven_votes(&self) -> usize {
         let (term, voters) = &self.proven_votes;
-        usize::from(self.is_proven) + if *term == self.term() { voters.len() } else { 0 }
+        usize::from(self.is_proven()) + if *term == self.term() { voters.len() } else { 0 }
     }
 
     pub(crate) fn is_leader(&self) -> bool {
@@ -282,7 +291,29 @@ impl<L: LogReader> Raft<L> {
         let is_copy = message.msg_type == MessageType::MsgSnapshot
             && log.last_index() > 0
             && self.lacks(LogPosition::of_snapshot(message.get_snapshot()));
-        message.context != REPLACES && (is_copy || message.entries.iter().any(differs))
+        !may_replace(message) && (is_copy || message.entries.iter().any(differs))
+    }
+
+    /// Whether `message` is from a leader that has leapt past entries which this member has committed.
+    /// Those were never answered. raft-rs would acknowledge them as if they were that leader's.
+    pub(super) fn is_contradicted_by(&self, message: &eraftpb::Message) -> bool {
+        let before = match message.msg_type {
+            MessageType::MsgAppend => {
+                LogPosition { term: Term(message.log_term), index: message.index }
+            }
+            MessageType::MsgSnapshot => LogPosition::of_snapshot(message.get_snapshot()),
+            _ => return false,
+        };
+        let log = &self.node.raft.raft_log;
+        let ((committed, last_term), term) = (log.commit_info(), Term(message.term));
+        let differs = |LogPosition { term, index }| {
+            // The term of an entry that has been trimmed is given as 0.
+            let is_other = || log.term(index).is_ok_and(|own| own != 0 && own != term.0);
+            index <= committed && (term.0 > last_term || is_other())
+        };
+        era_of(term) > era_of(Term(last_term))
+            && term >= self.term()
+            && message.entries.iter().map(LogPosition::of).chain([before]).any(differs)
     }
 
     /// Empties the log, for a store that has reached a position which the log [lacks](Self::lacks).
@@ -313,6 +344,13 @@ impl<L: LogReader> Raft<L> {
     pub(crate) fn replicated_to(&self, counts: impl Fn(MemberId) -> bool) -> u64 {
         let members = self.node.raft.prs().iter().filter(|(id, _)| counts(MemberId(**id)));
         members.map(|(_, progress)| progress.matched).min().unwrap_or(0)
+    }
+
+    /// For the leader: the index up to which more than a majority has the log, or else every member.
+    pub(crate) fn spread(&self, majority: usize) -> u64 {
+        let all = || self.node.raft.prs().iter().map(|(_, progress)| progress.matched);
+        let needed = all().count().min(majority + 1);
+        all().filter(|index| all().filter(|it| it >= index).count() >= needed).max().unwrap_or(0)
     }
 
     /// For the leader: whether a member is being sent entries as they are made.

@@ -236,6 +236,23 @@ impl Links {
         }
     }
 
+    /// Sends a node the note that it has just given. That needs no commit first, since it confirms no write.
+    pub(super) fn send_back<C>(
+        &mut self,
+        name: &str,
+        (through, note): (u64, Note),
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) {
+        if let Some(link) = self.all.get_mut(name)
+            && let (Some(number), Stage::Asked { .. }) = (link.number, link.stage)
+        {
+            link.stage = Stage::Keeping { through, since: now };
+            let keep = Keep { ticket: link.ticket, note: Some(note) };
+            actions.push(Action::Witness(number, Step::Keep(keep)));
+        }
+    }
+
     /// The names of the nodes that get every note.
     fn holders<'a>(&self, list: &'a WitnessList, now: Instant) -> Vec<&'a str> {
         let mut nodes = Vec::from_iter(list.by_domain());

@@ -23,6 +23,7 @@ use prost::Message as _;
 use self::links::Links;
 use self::opening::Inquiry;
 use self::tail::Signer;
+use super::leap::era_of;
 use super::message::Payload;
 use super::types::chain;
 use super::{Action, Applied, DiskError, Settings, Store};
@@ -36,6 +37,10 @@ pub(super) struct Prover {
     is_scouting: bool,
     /// Its links to other members show that its memory has not been restored.
     pub(super) is_unbroken: bool,
+    /// More than a majority of the members have the log up to this index.
+    pub(super) spread: u64,
+    /// So many answer.
+    pub(super) may_spread: bool,
     /// As of the end of the log, with the changes that are about to be proposed.
     history: History,
     has_changed: bool,
@@ -56,6 +61,8 @@ pub(super) struct Prover {
     last_write: u64,
     /// Of the last write that an answer waits for, or whose caller is unknown.
     last_awaited: u64,
+    /// Of the last that needs no proof, and is to be [secured](Self::secured) instead.
+    pub(super) last_unawaited: u64,
     /// Of the last that no client may read until it is confirmed.
     last_withheld: u64,
     /// Of the last entry that writes the history.
@@ -79,39 +86,43 @@ enum Phase {
 }
 
 impl Prover {
-    /// `store` must hold all that earlier leaders committed.
+    /// `store` must hold all that earlier leaders committed. Each of a run's provers has its own `serial`.
     pub(super) fn new<C>(
         settings: &Settings,
+        serial: u64,
         store: &impl Store,
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Result<Self, DiskError> {
-        Ok(Self::as_of(settings, (read_history(store)?, store.applied()), false, now, actions))
+        Ok(Self::as_of(settings, serial, (read_history(store)?, store.applied()), false, now, actions))
     }
 
     /// One for a [`Scout`](super::scout::Scout), which can record nothing that it finds.
     pub(super) fn scouting<C>(
         settings: &Settings,
-        history: History,
-        end: Applied,
+        serial: u64,
+        end: (History, Applied),
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Self {
-        Self::as_of(settings, (history, end), true, now, actions)
+        Self::as_of(settings, serial, end, true, now, actions)
     }
 
     fn as_of<C>(
         settings: &Settings,
+        serial: u64,
         (history, applied): (History, Applied),
         is_scouting: bool,
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Self {
         // The links of different provers must never have one number.
-        let before_links = applied.position.term.0 << 32 | u64::from(is_scouting) << 31;
+        let before_links = serial << 32;
         let mut prover = Self {
             is_scouting,
             is_unbroken: true,
+            spread: 0,
+            may_spread: false,
             settings: settings.clone(),
             signer: Signer::new(&history.key),
             phase: history
@@ -134,6 +145,7 @@ impl Prover {
             } else {
                 0
             },
+            last_unawaited: applied.unsecured,
             last_change: 0,
             confirmed: 0,
             echoed: 0,
@@ -166,6 +178,11 @@ impl Prover {
         self.confirmed
     }
 
+    /// See [`Status::secured`](super::Status::secured).
+    pub(super) fn secured(&self) -> u64 {
+        self.confirmed.max(self.spread)
+    }
+
     /// Whether all writes are confirmed, and whether those are whose answers wait for that.
     pub(super) fn are_confirmed(&self) -> (bool, bool) {
         (self.last_write <= self.confirmed, self.last_awaited <= self.confirmed)
@@ -178,7 +195,7 @@ impl Prover {
             // What an older program has left must stay as it is until it has been checked.
             (None, Proof::None) => !(has_commands && self.is_inherited()),
             (None, _) => false,
-            (_, Proof::None) => true,
+            (_, Proof::None) if !has_commands || self.may_spread => true,
             _ => self.lists().all(|list| list.confirms(|it| self.links.is(it, links::Link::is_up))),
         }
     }
@@ -275,7 +292,7 @@ impl Prover {
         &mut self,
         mut payload: Payload,
         clock_ms: u64,
-        is_awaited: bool,
+        (is_awaited, is_unawaited): (bool, bool),
     ) -> Vec<u8> {
         // A member that differs from a stopped shard may be the one that is right.
         payload.checksum_before = self.history.stop.is_none().then_some(self.checksum);
@@ -283,6 +300,11 @@ impl Prover {
         if is_awaited && payload.has_effects() {
             self.last_withheld = self.end;
         }
+        // A shard with no witnesses makes no leap.
+        if is_unawaited && payload.has_effects() && self.history.witnesses.is_some() {
+            self.last_unawaited = self.end;
+        }
+        payload.unsecured = if self.last_unawaited > self.secured() { self.last_unawaited } else { 0 };
         payload.settled =
             if self.last_withheld <= self.confirmed { self.end } else { self.confirmed };
         let (data, after, index) = (payload.encode_to_vec(), self.last_write, self.end);
@@ -339,8 +361,8 @@ impl Prover {
             let tip = if self.tail.is_empty() { History::written_tip } else { History::tip };
             let (mark, through) =
                 (Some(tip(&self.history, self.applied.last_write)), self.noteable());
-            let depends_on = self.history.depends_on;
-            let note = || Note { mark, tail: self.tail.clone().into(), depends_on };
+            let (depends_on, era) = (self.history.depends_on, era_of(self.applied.position.term));
+            let note = || Note { mark, tail: self.tail.clone().into(), depends_on, era };
             let for_all = self.last_change.min(through);
             self.links.send(lists_of(&self.history), (for_all, through, note), now, actions);
         }

@@ -38,6 +38,10 @@ pub(super) struct Inquiry {
     tails: Vec<TailWrite>,
     /// The marks that neighbours have brought, by their names. A tail may yet supply those writes.
     confirmed: BTreeMap<String, Mark>,
+    /// For a scout: the notes that it has been given and has not sent back, by the nodes' names.
+    notes: BTreeMap<String, Note>,
+    /// The era that it is reserving.
+    era: Option<u64>,
     /// The nodes whose disks are said to be gone.
     pub(super) without: BTreeSet<String>,
 }
@@ -50,6 +54,8 @@ impl Inquiry {
             is_repeat: false,
             tails: Vec::new(),
             confirmed: BTreeMap::new(),
+            notes: BTreeMap::new(),
+            era: None,
             without: BTreeSet::new(),
         }
     }
@@ -108,6 +114,8 @@ impl Prover {
             Heard::Asked(reply) => {
                 if let Phase::Asking(inquiry) = &mut self.phase {
                     inquiry.answered = now;
+                    let note = reply.note.as_ref().filter(|_| self.is_scouting);
+                    inquiry.notes.extend(note.map(|note| (node.clone(), note.clone())));
                 }
                 let Some(Note { mark: Some(mark), mut tail, .. }) = reply.note else { return };
                 tail.retain(|write| self.signer.has_signed(mark.reign_id, write));
@@ -158,6 +166,27 @@ impl Prover {
             self.stop(self.describe_lack(*mark, member));
         }
         self.is_asking()
+    }
+
+    /// For [a leap](crate::member::leap). If no write is lacking, it sends each note back with an era that
+    /// no member has reached, and gives that once enough witnesses have it.
+    pub(crate) fn reserve_era<C>(
+        &mut self,
+        own: u64,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) -> Option<u64> {
+        let has_notes = self.history.witnesses.as_ref().is_some_and(|list| !list.nodes.is_empty());
+        let lacks_nothing = has_notes && self.is_cleared(false, now);
+        let (Phase::Asking(inquiry), true) = (&mut self.phase, lacks_nothing) else { return None };
+        let reached = inquiry.notes.values().map(|note| note.era).fold(own, u64::max);
+        // Elections may have run on into the next era, with no note.
+        let era = *inquiry.era.get_or_insert(reached.saturating_add(2));
+        for (node, note) in std::mem::take(&mut inquiry.notes) {
+            self.links.send_back(&node, (self.end, Note { era, ..note }), now, actions);
+        }
+        let has_it = |node: &_| self.links.is(node, |link| link.noted > 0);
+        self.lists().all(|list| list.confirms(has_it)).then_some(era)
     }
 
     pub(super) fn stop(&mut self, reason: String) {

@@ -13,7 +13,7 @@ use keelhaul_catalog::transport::remote::protocol::{self, Found, Query, Row, Spa
 use keelhaul_model::note::KeptNote;
 use keelhaul_mux::{ClientStream, ServerStream};
 use keelhaul_shard::engine::{
-    Database, Engine, Figures, Files, LiveCounts, Log, Marks, Pledge, ReadError, Tenure, Tier,
+    Database, Engine, Figures, Files, Log, Marks, ReadError, Tenure, Tier,
 };
 use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, MemberId, Store, StoredLog};
 use keelhaul_shard::{Config, Error};
@@ -36,16 +36,12 @@ const ROWS_PER_FILE: usize = 16;
 pub(crate) struct CatalogDisk {
     pub(super) device: Device,
     state: Arc<Mutex<State>>,
-    /// By run. They are in the machine's memory, so every copy of the disk sees the latest.
-    live_counts: Arc<Mutex<BTreeMap<u64, LiveCounts>>>,
 }
 
 #[derive(Clone, Default)]
 struct State {
     log: MemoryLog,
     count: u64,
-    pledge: Option<Pledge>,
-    counted_run: Option<u64>,
     notes: Vec<KeptNote>,
     marks: Marks,
     tenure: Tenure,
@@ -81,7 +77,7 @@ struct MarksByMember {
 
 impl CatalogDisk {
     pub(super) fn empty(device: Device) -> Self {
-        Self { device, state: Arc::default(), live_counts: Arc::default() }
+        Self { device, state: Arc::default() }
     }
 
     /// The disk of a member of a shard that has never run. Once a shard has been removed, a new one
@@ -205,40 +201,11 @@ impl Log for DiskLog {
             lock(&self.0.state).count += u64::from(!fails);
         }
         self.0.device.wait(0.5);
-        if let State { counted_run: Some(run), count, .. } = *lock(&self.0.state) {
-            lock(&self.0.live_counts).entry(run).or_default().writes = count;
-        }
         if fails { Err(DiskError::Failed("the log cannot be synced".into())) } else { Ok(()) }
     }
 
     fn count(&self) -> u64 {
         lock(&self.0.state).count
-    }
-
-    fn pledge(&self) -> Option<Pledge> {
-        lock(&self.0.state).pledge
-    }
-
-    fn keep_pledge(&self, pledge: Pledge) -> Result<(), DiskError> {
-        self.write(&[]).map(|()| lock(&self.0.state).pledge = Some(pledge))
-    }
-
-    fn keep_live_counts(&self, run: u64) -> io::Result<()> {
-        lock(&self.0.state).counted_run = Some(run);
-        Ok(())
-    }
-
-    fn count_received(&self, from: MemberId, count: u64) {
-        if let Some(run) = lock(&self.0.state).counted_run {
-            lock(&self.0.live_counts).entry(run).or_default().received.insert(from, count);
-        }
-    }
-
-    /// The machine may have lost power since.
-    fn take_live_counts(&self, run: Option<u64>) -> Option<LiveCounts> {
-        lock(&self.0.state).counted_run = None;
-        let mut all = std::mem::take(&mut *lock(&self.0.live_counts));
-        all.remove(&run?).filter(|_| kernel::chance(0.8))
     }
 
     fn notes(&self) -> Vec<KeptNote> {

@@ -1,0 +1,77 @@
+//! A bare majority loses power, again and again, while the rest are away. One member may come back on an
+//! old disk. The shard must never stop, and must serve meanwhile if no disk is old.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use super::world::{ELECTION_TIMEOUT, NODES, World};
+use super::{Check, Verdict};
+use crate::shard::plan::Draw;
+
+/// The wait before a leap, an election, and two waits for silent neighbours, with as much to spare.
+const OUTAGE: Duration = Duration::from_secs(6);
+
+impl World {
+    pub(super) fn lose_minorities(&mut self) -> Verdict {
+        let size = self.members.len();
+        let forgetful = self.rng.usize(..size);
+        let (mut copy, mut has_forgotten) = (self.disk(forgetful), false);
+        self.leaders = Some(Default::default());
+        for _ in 0..self.rng.usize(1..=4) {
+            let others = (0..size).filter(|seat| *seat != forgetful);
+            let away = self.rng.choose_multiple(others, size / 2);
+            let (is_old, silent) = (self.rng.chance(0.4), self.rng.pick(&[0, 0, 1, 1, NODES]));
+            let silent = BTreeSet::from_iter(self.rng.choose_multiple(0..NODES, silent));
+            self.note(format_args!("AWAY {away:?}; {forgetful} is old: {is_old}; silent: {silent:?}"));
+            for seat in 0..size {
+                self.members[seat].is_cut_off = away.contains(&seat);
+                if self.rng.chance(0.5) {
+                    self.crash(seat);
+                }
+            }
+            if is_old {
+                self.put_in(forgetful, copy.clone());
+                has_forgotten = true;
+            } else if self.rng.chance(0.2) {
+                copy = self.disk(forgetful);
+            }
+            self.freeze(&silent);
+            self.start_all_but(&BTreeSet::new());
+            self.go_on_without(&away, !has_forgotten && silent.len() <= 1)?;
+        }
+        self.note(format_args!("ALL ARE BACK"));
+        let silent = self.rng.pick(&[0, NODES]);
+        self.freeze(&(0..silent).collect());
+        self.members.iter_mut().for_each(|member| member.is_cut_off = false);
+        self.run_for(OUTAGE)?;
+        self.freeze(&BTreeSet::new());
+        self.require_service("once all members were back")?;
+        self.leaders = None;
+        Ok(())
+    }
+
+    /// Runs until a leader has just been elected, or has served. Its last writes may get no notes.
+    fn go_on_without(&mut self, away: &[usize], must_serve: bool) -> Verdict {
+        let leads = |it: &Self| it.leader().is_some_and(|(seat, _)| !away.contains(&seat));
+        if self.rng.chance(0.3) {
+            self.run_until(OUTAGE, leads)?;
+            return self.wait(&[0, 5, 50]);
+        }
+        self.run_for(ELECTION_TIMEOUT)?;
+        let confirmed = self.confirmed.len();
+        if self.run_until(OUTAGE, |it| it.confirmed.len() > confirmed)? {
+            self.events.insert("a bare majority served");
+        } else if must_serve {
+            return Err((Check::Recovery, format!("a sound majority waits: {:?}", self.leader())));
+        }
+        if self.rng.chance(0.5) {
+            self.freeze(&(0..NODES).collect());
+        }
+        self.wait(&[0, 500])
+    }
+
+    fn freeze(&mut self, nodes: &BTreeSet<usize>) {
+        self.members.iter_mut().for_each(|member| member.frozen = nodes.clone());
+        self.release();
+    }
+}
