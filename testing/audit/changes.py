@@ -215,9 +215,9 @@ def shard_of_five_cut_to_three():
 
 
 @scenario
-def shard_of_three_grown_to_five():
+def shard_of_three_joined_by_names_that_sort_first():
     def edit(nodes, _):
-        for name in ("catalog-0-3", "catalog-0-4"):
+        for name in ("added-0", "added-1"):
             nodes[name] = nodes["catalog-0-0"] | {"name": name, "domain": name, "port": free_port()}
 
     mistaken_topology(edit, create=True)

@@ -126,10 +126,8 @@ fn assign<Part: Copy + Eq, Place: Copy + Eq + Hash>(
     false
 }
 
-/// Fails, and says what to do, if one failure domain is more than one failure to a catalog shard,
-/// although its cluster has three domains or more `available`. `members` gives the domain of each
-/// member. Two of three would take the majority with them. Two of five could come back from one
-/// snapshot, and each would then vouch for the other.
+/// Fails, and says what to do, if one failure domain has most of a catalog shard's members, although
+/// its cluster has three domains or more `available`. `members` gives the domain of each member.
 pub fn check_shard_domains<'a>(
     shard: ShardId,
     members: impl Iterator<Item = &'a str>,
@@ -138,19 +136,15 @@ pub fn check_shard_domains<'a>(
     let mut counts = BTreeMap::<_, usize>::new();
     members.for_each(|domain| *counts.entry(domain).or_default() += 1);
     let size: usize = counts.values().sum();
-    let Some((domain, count)) = counts.iter().find(|(_, count)| **count > 1 && available >= 3)
+    let most = (size.max(3) - 1) / 2;
+    let Some((domain, count)) = counts.iter().find(|(_, count)| **count > most && available >= 3)
     else {
         return Ok(());
     };
-    let harm = match *count > size / 2 {
-        true => "would lose its majority with",
-        false => "could lose saved writes with an old copy of",
-    };
-    let otherwise = if size > available { ", or give it three members" } else { "" };
     Err(format!(
-        "shard {shard} {harm} failure domain {domain:?}, which has {count} of its {size} members; \
-         replace members, one at a time, with ones in other domains until no domain has more than \
-         1{otherwise}"
+        "shard {shard} would lose its majority with failure domain {domain:?}, which has {count} of \
+         its {size} members; replace members, one at a time, with ones in other domains until no \
+         domain has more than {most}"
     ))
 }
 
@@ -184,12 +178,12 @@ mod tests {
     }
 
     #[test]
-    fn p1_h_a_domain_may_have_only_one_member_of_a_shard_if_there_are_three() {
+    fn p1_h_a_domain_may_have_only_a_minority_of_a_shard_if_there_are_three() {
         let passes = |members: &str, available| {
             check_shard_domains(ShardId(0), members.split(' '), available).is_ok()
         };
         assert!(passes("a b c", 3) && passes("a b c d e", 5));
-        assert!(!passes("a a b b c", 3) && !passes("a a b c d", 4) && !passes("a a b b c", 5));
+        assert!(passes("a a b b c", 3) && passes("a a b c d", 4) && passes("a a b b c", 5));
         assert!(!passes("a a b", 3) && !passes("a a a b c", 3) && !passes("a a b c", 4));
         // No placement of these would do.
         assert!(passes("a", 3) && passes("a a b", 2));

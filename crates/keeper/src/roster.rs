@@ -34,7 +34,7 @@ pub struct Roster {
     /// The failure domain of each of those addresses. One that is left out is alone in its own.
     #[serde(default)]
     pub catalog_domains: BTreeMap<String, String>,
-    /// The name of the member at each of those addresses. A shard's members never change.
+    /// The name of the member at each of those addresses. A shard's members never leave it.
     #[serde(default)]
     pub catalog_names: BTreeMap<String, String>,
     /// Their addresses.
@@ -143,11 +143,12 @@ impl Roster {
     fn check_members(&self, shards: &[Shard]) -> Result<(), Error> {
         for (Shard { id, members, .. }, endpoints) in shards.iter().zip(&self.shards) {
             let listed = self.names_at(endpoints);
-            if !(members.is_empty() || listed.is_empty() || listed == *members) {
+            if !(listed.is_empty() || may_become(members, &listed)) {
                 let (members, listed) = (members.join(", "), listed.join(", "));
                 return Err(Error::Roster(format!(
                     "shard {id} consists of {members}, and not of {listed}. A member can be given \
-                     another address, but no shard can be given other members or another number"
+                     another address, and three can be joined by two whose names sort after \
+                     theirs, but no shard can be given other members or another number"
                 )));
             }
         }
@@ -215,8 +216,9 @@ impl Roster {
             shard.leaving = index >= self.shards.len().max(1);
             if let Some(endpoints) = self.shards.get(index) {
                 shard.endpoints.clone_from(endpoints);
-                if shard.members.is_empty() {
-                    shard.members = self.names_at(endpoints);
+                let listed = self.names_at(endpoints);
+                if may_become(&shard.members, &listed) {
+                    shard.members = listed;
                 }
             }
         }
@@ -412,6 +414,14 @@ fn holders(map: &ClusterMap) -> HashSet<NodeId> {
         .collect()
 }
 
+/// Whether a shard of these `members`, if they are known, may have those `listed`. Both are in order of
+/// name, which gives each member its number.
+fn may_become(members: &[String], listed: &[String]) -> bool {
+    members.is_empty()
+        || listed == members
+        || (members.len(), listed.len()) == (3, 5) && listed.starts_with(members)
+}
+
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
@@ -451,13 +461,18 @@ pub(crate) mod tests {
     fn p1_b_a_shard_keeps_its_number_and_its_members_whatever_their_addresses() {
         let first = with_shards(&["abc", "def", "ghi"], 1);
         let map = first_map("c", &first).unwrap();
+        let mut grown = map.clone();
+        with_shards(&["abcxy", "def", "ghi"], 2).enrol(&mut grown);
+        assert!(first.check(&grown).is_err(), "a shard cannot shrink");
         for (shards, is_allowed) in [
             (&["cab", "def", "ghi", "jklmn"][..], true),
             (&["abc", "def"], true),
             (&["abc", "xyz", "ghi"], false),
             (&["abc", "ghi", "def"], false),
             (&["abc", "ghi"], false),
-            (&["abcxy", "def", "ghi"], false),
+            (&["abcxy", "def", "ghi"], true),
+            (&["abcx", "def", "ghi"], false),
+            (&["abc", "def", "ghi0x"], false),
         ] {
             let next = with_shards(shards, 2);
             assert_eq!(next.check(&map).is_ok(), is_allowed, "{shards:?}");

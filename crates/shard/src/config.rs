@@ -1,5 +1,6 @@
 //! A catalog member's config file.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keelhaul_model::ShardId;
@@ -15,6 +16,9 @@ use crate::member::{MemberId, Settings};
 /// A folder of an earlier format gets the new number when it is opened. Format 1 has no history, the
 /// program of 2 cannot read the catalog's newer records, and 3 has no neighbours.
 const FORMAT: u32 = 4;
+
+/// A shard of so many members can grow.
+pub(crate) const FOUNDERS: usize = 3;
 
 /// What raft-engine keeps for each entry of the log, in a list that may be half empty.
 const LOG_INDEX_BYTES: u64 = 96;
@@ -36,6 +40,10 @@ pub struct Config {
     pub data_dir: ConfigPath,
     /// The shard's members, this one included: one, three or five.
     pub members: Vec<MemberConfig>,
+    /// The names of each two members of five that share a failure domain. Neither then takes the other's
+    /// word that its disk is current.
+    #[serde(default)]
+    pub pairs: Vec<[String; 2]>,
     /// The longest that a leader may be silent before another is elected. Raise it if a sync can
     /// take that long. Default: 500 ms.
     #[serde(default = "millis::<500>")]
@@ -58,6 +66,10 @@ pub struct Config {
     /// gone back in time would otherwise overwrite them.
     #[serde(default)]
     pub only_recovery: bool,
+    /// Its folder may be of the shard's [founders](Self::founders), and is then to be of all its members.
+    #[serde(skip)]
+    #[doc(hidden)]
+    pub may_grow: bool,
 }
 
 /// One member of a shard. Its name is for ever, and its address may change.
@@ -91,12 +103,14 @@ impl Config {
             shard,
             data_dir: data_dir.into(),
             members,
+            pairs: Vec::new(),
             election_timeout: millis::<500>(),
             clock_period: millis::<1000>(),
             cache: None,
             quota: None,
             refill_rate: refill_rate(),
             only_recovery: false,
+            may_grow: false,
         }
     }
 
@@ -129,6 +143,15 @@ impl Config {
         let Some(own) = members.iter().position(|member| member.name == self.node.name) else {
             return invalid(format!("`node.name` {:?} is not among `members`", self.node.name));
         };
+        let id_of = |name: &String| members.iter().position(|it| it.name == *name);
+        let paired = BTreeSet::from_iter(self.pairs.iter().flatten().filter_map(id_of));
+        if paired.len() != 2 * self.pairs.len() || !paired.is_empty() && members.len() != 5 {
+            return invalid(
+                "`pairs` must name members of a shard of five, each at most once".into(),
+            );
+        }
+        let id_of = |name| MemberId(id_of(name).map_or(0, |at| at as u64 + 1));
+        let pairs = self.pairs.iter().map(|pair| pair.each_ref().map(id_of)).collect();
         let (election_timeout, clock_period) = (self.election_timeout.0, self.clock_period.0);
         if election_timeout < Duration::from_millis(20) || clock_period.is_zero() {
             return invalid(
@@ -148,6 +171,7 @@ impl Config {
         Ok(Settings {
             id,
             size,
+            pairs,
             shard,
             election_timeout,
             clock_period,
@@ -192,6 +216,27 @@ impl Config {
         let mut members = self.members.clone();
         members.sort_by(|a, b| a.name.cmp(&b.name));
         members
+    }
+
+    /// The same config, with its members in that order.
+    pub(crate) fn in_order(&self) -> Self {
+        Self { members: self.sorted_members(), ..self.clone() }
+    }
+
+    /// For a member that is among the first three of five: its config before the shard grew, if it did.
+    pub(crate) fn founders(&self) -> Option<Self> {
+        let members = self.sorted_members().get(..FOUNDERS)?.to_vec();
+        let is_founder = members.iter().any(|it| it.name == self.node.name);
+        (is_founder && self.members.len() > FOUNDERS).then(|| Self {
+            members,
+            pairs: Vec::new(),
+            ..self.clone()
+        })
+    }
+
+    /// Whether a folder of this `owner` is this member's, in any format.
+    pub(crate) fn owns(&self, owner: &str) -> bool {
+        self.earlier_identities().chain([self.identity()]).any(|it| it == owner)
     }
 
     /// Names the shard, so that no member of another takes part in it.

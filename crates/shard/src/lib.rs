@@ -117,8 +117,8 @@ pub fn wait_until_closed(config: &Config, limit: Duration) -> bool {
 
 /// Runs a member until `shutdown`. If it leads by then, it first hands over to another.
 ///
-/// The members' addresses are read again from `config_file` when it changes, so that a machine can be
-/// replaced while the others run.
+/// The members are read again from `config_file` when it changes, so that a machine can be replaced, or a
+/// shard of three can grow to five, while it serves.
 pub async fn run(
     config: Config,
     config_file: Option<PathBuf>,
@@ -147,26 +147,32 @@ async fn run_on_threads(
 ) -> Result<(), Error> {
     config.check()?;
     let node = Node::start(&config.node, Role::Catalog).await?;
-    let (identity, listed) = (config.identity(), config.sorted_members());
-    let (members, following) = watch::channel(listed.clone());
+    let (listed, following) = watch::channel(config.in_order());
     let follow = async {
         let Some(path) = config_file else { return std::future::pending().await };
+        let (in_force, Config { members, pairs, .. }) =
+            (listed.subscribe(), listed.borrow().clone());
         let read = move || {
             let config: Config = keelhaul_node::config::load(&path, &[])?;
             let checked = config.check().map_err(|error| error.to_string()).and_then(|()| {
-                let same = (config.identity() == identity).then(|| config.sorted_members());
-                same.ok_or_else(|| "only the members' addresses can change".to_owned())
+                let identity = in_force.borrow().identity();
+                let mut sizes = config.founders().into_iter().chain([config.clone()]);
+                let follows = sizes.any(|it| it.identity() == identity);
+                follows.then(|| (config.sorted_members(), config.pairs)).ok_or_else(|| {
+                    "members can only move, or be joined by two whose names sort after theirs"
+                        .to_owned()
+                })
             });
             checked.map_err(|reason| keelhaul_node::Error::Config { path: path.clone(), reason })
         };
-        let apply = |listed: &Vec<MemberConfig>| {
-            members.send_replace(listed.clone());
+        let apply = |found: &(Vec<MemberConfig>, Vec<[String; 2]>)| {
+            listed.send_modify(|it| (it.members, it.pairs) = found.clone());
             Ok(())
         };
-        reload::follow("members' addresses", listed, read, apply).await;
+        reload::follow("members", (members, pairs), read, apply).await;
     };
     tokio::select! {
-        result = Server::new(config, node, following, threads)?.serve(open_folder, &shutdown) => result,
+        result = Server::new(config, node, following, threads)?.serve_and_grow(&shutdown) => result,
         () = follow => Ok(()),
     }
 }
@@ -179,7 +185,7 @@ pub async fn run_with(
     shutdown: Shutdown,
 ) -> Result<(), Error> {
     let (threads, _ends_them) = start_threads().map_err(DiskError::from)?;
-    let (_, members) = watch::channel(config.sorted_members());
-    let server = Server::new(config, node, members, threads)?;
+    let (_, listed) = watch::channel(config.in_order());
+    let server = Server::new(config, node, listed, threads)?;
     server.serve(|_| Ok(Arc::new(engine.clone())), &shutdown).await
 }

@@ -107,6 +107,27 @@ fn p1_c_nodes_join_and_leave_though_a_keeper_dies_at_every_step() {
 }
 
 #[test]
+fn p1_b_the_root_shard_grows_to_five_under_load_and_then_does_without_its_first_members() {
+    Suite::run(&flawless(), |suite| {
+        let lab = suite.lab();
+        let before = lab.names("catalog").len();
+        suite.change(&["grow", "shard-0"]);
+        lab.wait_healthy();
+        assert_eq!(count(lab, "catalog"), before + 2);
+
+        // The one that is left would be no majority of three.
+        let founders = ["catalog-0-0", "catalog-0-1"];
+        founders.iter().for_each(|name| lab.kill(name));
+        let file = lab.dir().join("after-growing");
+        fs::write(&file, "saved").expect("a file");
+        lab.run(&["mb", "kh://grown"]);
+        lab.run(&["cp", &file.to_string_lossy(), "kh://grown/a"]);
+        founders.iter().for_each(|name| lab.start_node(name));
+        suite.endure(&[]);
+    });
+}
+
+#[test]
 fn p1_b_every_member_of_the_root_shard_is_replaced_and_then_everything_restarts() {
     Suite::run(&flawless(), |suite| {
         let lab = suite.lab();

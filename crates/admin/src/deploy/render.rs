@@ -157,6 +157,10 @@ fn defaults(
                 ("shard", shard.0.into()),
                 ("members", Value::try_from(members)?),
             ]);
+            let pairs = topology.pairs(shard);
+            if !pairs.is_empty() {
+                fields.push(("pairs", Value::try_from(pairs)?));
+            }
         }
     }
     Ok(fields.into_iter().map(|(field, value)| (field.to_owned(), value)).collect())

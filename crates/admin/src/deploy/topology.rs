@@ -186,6 +186,22 @@ impl Topology {
         shards
     }
 
+    /// The names of each two members of a shard of five that have a failure domain to themselves.
+    pub(super) fn pairs(&self, shard: ShardId) -> Vec<Vec<&str>> {
+        let mut domains = BTreeMap::<_, Vec<_>>::new();
+        for member in self.shards().remove(&shard).filter(|it| it.len() == 5).unwrap_or_default() {
+            domains.entry(self.domain(member)).or_default().push(&*member.name);
+        }
+        domains.into_values().filter(|names| names.len() == 2).collect()
+    }
+
+    /// The shards of three members, if there are machines enough for five.
+    pub fn shards_that_could_grow(&self) -> Vec<ShardId> {
+        let hosts = HashSet::<_>::from_iter(self.machines.values().map(Machine::plain_host));
+        let shards = self.shards().into_iter().filter(|(_, it)| it.len() == 3 && !it[0].drain);
+        shards.filter(|_| hosts.len() >= 5).map(|(shard, _)| shard).collect()
+    }
+
     /// How many copies are kept of a chunk that is not coded.
     pub fn copies(&self) -> usize {
         if self.single_process { 1 } else { COPIES }
@@ -350,6 +366,23 @@ mod tests {
             }
         });
         assert!(shared.contains("shard 0 would lose its majority"), "{shared}");
+    }
+
+    #[test]
+    fn five_members_fit_in_three_zones_and_are_told_who_shares_theirs() {
+        let (mut topology, dir) =
+            (toml::from_str::<Topology>(EXAMPLE).unwrap(), tempfile::tempdir().unwrap());
+        for (machine, zone) in [("four", "one"), ("five", "two")] {
+            topology.machines.get_mut(machine).unwrap().domain = Some(zone.into());
+        }
+        crate::deploy::generate(&topology, dir.path(), crate::deploy::Shards::Kept).unwrap();
+        let path = crate::deploy::config_path(dir.path(), "catalog-0-2");
+        let config: keelhaul_shard::Config = keelhaul_node::config::load(&path, &[]).unwrap();
+        assert_eq!(config.pairs, [["catalog-0-0", "catalog-0-3"], ["catalog-0-1", "catalog-0-4"]]);
+
+        assert_eq!(topology.shards_that_could_grow(), []);
+        topology.nodes.retain(|node| !["catalog-0-3", "catalog-0-4"].contains(&&*node.name));
+        assert_eq!(topology.shards_that_could_grow(), [ShardId(0)]);
     }
 
     #[test]

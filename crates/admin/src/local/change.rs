@@ -88,6 +88,26 @@ impl Cluster {
         })
     }
 
+    /// Adds two members with empty disks to `shard-N`, which has three, and gives their names.
+    pub fn grow(&mut self, name: &str) -> anyhow::Result<Vec<String>> {
+        self.edit(|dir, topology| {
+            let members = topology.of(Role::Catalog).filter(|node| is_part_of(node, name));
+            let shards = Vec::from_iter(members.map(|node| node.shard.unwrap_or_default()));
+            ensure!(
+                shards.len() == 3,
+                "there is no {name:?} of three members; name one as `shard-N`"
+            );
+            let mut added = Vec::from_iter(plan::members(shards[0], 5).skip(shards.len()));
+            for (node, port) in added.iter_mut().zip(ports::claim_more(dir, 2)?) {
+                node.port = port;
+                Unit::clear_home(dir, node)?;
+            }
+            let names = added.iter().map(|node| node.name.clone()).collect();
+            topology.nodes.extend(added);
+            Ok(names)
+        })
+    }
+
     /// Leaves a node, or `shard-N`, with no work and no data.
     /// With `give_up`, a storage node that is dead goes even if objects are lost with it.
     pub async fn drain(&mut self, name: &str, give_up: bool) -> anyhow::Result<Applied> {

@@ -164,6 +164,12 @@ impl Unit {
 
     /// Makes a clean folder for a node that is about to join the topology.
     pub(super) fn prepare_home(dir: &Path, node: &Node) -> anyhow::Result<()> {
+        Self::clear_home(dir, node)?;
+        Ok(keelhaul_node::files::write(&deploy::node_dir(dir, &node.name).join(UNFORMATTED), "")?)
+    }
+
+    /// The same, for one that is to start as if it had lost its disk.
+    pub(super) fn clear_home(dir: &Path, node: &Node) -> anyhow::Result<()> {
         let folder = deploy::node_dir(dir, &node.name);
         ensure!(
             !Self::is_home_used(dir, &node.name)?,
@@ -174,7 +180,7 @@ impl Unit {
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
         }
-        Ok(keelhaul_node::files::write(&folder.join(UNFORMATTED), "")?)
+        Ok(())
     }
 
     /// Empties the data folder of a stopped node, which may be a mount point, and forgets its runs.

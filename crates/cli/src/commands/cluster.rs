@@ -54,6 +54,8 @@ pub(crate) enum Command {
         #[arg(long)]
         give_up: bool,
     },
+    /// Take a catalog shard (`shard-N`) from three members to five while it serves
+    Grow { dir: PathBuf, shard: String },
     /// Replace a catalog member with an empty one at another address
     Replace { dir: PathBuf, name: String },
     /// Make the cluster match DIR/topology.toml; this finishes a change that was cut short
@@ -131,6 +133,10 @@ pub(crate) fn run(command: Command) -> anyhow::Result<()> {
         Command::Remove { dir, name, give_up } => {
             change(&dir, async |cluster| cluster.remove(&name, give_up).await)
         }
+        Command::Grow { dir, shard } => change(&dir, async |cluster| {
+            cluster.grow(&shard)?.iter().for_each(|name| say!("{name}"));
+            cluster.apply(true, Losses::Known).await.map(drop)
+        }),
         Command::Replace { dir, name } => change(&dir, async |cluster| {
             cluster.replace(&name)?;
             cluster.apply(false, Losses::None).await.map(drop)

@@ -38,6 +38,11 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     let shards = if args.new_catalog { Shards::MadeAnew } else { Shards::Kept };
     deploy::generate(&topology, &args.dir, shards)?;
 
+    for shard in topology.shards_that_could_grow() {
+        say!(
+            "Shard {shard} has three members. With five, which fit on these machines, it would bear two faults."
+        );
+    }
     say!("Keep ca.key and token.key off the machines. Clients need client.toml and ca.pem.");
     say!("If the cluster runs already, finish with `keelhaul admin apply {}`.", args.dir.display());
     if let Some(out) = &args.bundles {

@@ -164,6 +164,12 @@ impl Folder {
         if config.members.len() != 3 {
             log.sync_count_too();
         }
+        let founders = config.founders().filter(|_| config.may_grow);
+        if founders.zip(log.owner()).is_some_and(|(founders, owner)| founders.owns(&owner)) {
+            let grow = || self.replace_marks(&self.marks()?.with_newcomers(config.members.len()));
+            grow().map_err(DiskError::from)?;
+            log.rename_owner(&config.identity())?;
+        }
         if config.earlier_identities().any(|it| log.owner() == Some(it)) {
             log.rename_owner(&config.identity())?;
         }

@@ -228,6 +228,7 @@ mod tests {
         let settings = Settings {
             id: MemberId(1),
             size: 3,
+            pairs: Vec::new(),
             shard: ShardId(0),
             election_timeout: Duration::from_millis(500),
             clock_period: Duration::from_secs(1),

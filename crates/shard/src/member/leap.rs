@@ -33,12 +33,13 @@ pub(super) fn era_of(term: Term) -> u64 {
 pub(super) struct Crew(Vec<(MemberId, Adrift)>);
 
 impl Crew {
-    /// There is one if just a majority answers, all are adrift, and this member has the best log.
+    /// There is one if a majority answers but not every member, all of those are adrift, and this member has the best log.
     pub(super) fn led_by(settings: &Settings, own: Adrift, health: &Health) -> Option<Self> {
         let others = health.pongs().map(|(id, pong)| Some((id, pong.adrift?)));
         let all = others.chain([Some((settings.id, own))]).collect::<Option<Vec<_>>>()?;
         let best = all.iter().max_by_key(|(id, it)| (it.log, *id))?.0;
-        let is_stuck = all.len() == settings.majority() && all.iter().any(|it| it.1.run.is_some());
+        let is_stuck = (settings.majority()..settings.size).contains(&all.len())
+            && all.iter().any(|it| it.1.run.is_some());
         (is_stuck && best == settings.id).then_some(Self(all))
     }
 }

@@ -34,7 +34,9 @@ use self::health::{Health, STUCK_AFTER, micros};
 use self::leap::{Crew, Leap};
 use self::log::Log;
 use self::message::Payload;
-pub use self::message::{Adrift, Clearance, Message, Ping, Pong, RejoinReply, RejoinRequest, effects_of};
+pub use self::message::{
+    Adrift, Clearance, Message, Ping, Pong, RejoinReply, RejoinRequest, effects_of,
+};
 pub use self::overlay::Prefetched;
 use self::proof::{Prover, read_history};
 pub(crate) use self::salvage::apply_whole_log;
@@ -271,7 +273,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     /// Does the work that is due. Nothing is decided by `wall_ms`.
     pub fn advance(&mut self, now: Instant, wall_ms: u64) -> Result<(), DiskError> {
         if self.consensus.has_diverged {
-            return Err(DiskError::Damaged("the shard has gone on without its last entries".into()));
+            return Err(DiskError::Damaged(
+                "the shard has gone on without its last entries".into(),
+            ));
         }
         self.written_keys.clear();
         self.wall_ms = wall_ms;
@@ -290,9 +294,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                 continuity.restore();
             }
             prover.is_unbroken = continuity.is_unbroken();
-            let (size, majority) = (self.settings.size, self.settings.majority());
-            prover.spread = self.consensus.raft.spread(majority);
-            prover.may_spread = self.health.pongs().count() >= majority.min(size - 1);
+            let needed = self.settings.securing();
+            prover.spread = self.consensus.raft.spread(needed);
+            prover.may_spread = self.health.pongs().count() + 1 >= needed;
         }
         self.propose(now, wall_ms)?;
         self.drain(now)?;
@@ -434,7 +438,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     }
 
     fn try_to_leap(&mut self, now: Instant) -> Result<(), DiskError> {
-        let crew = self.consensus.adrift().and_then(|own| Crew::led_by(&self.settings, own, &self.health));
+        let crew =
+            self.consensus.adrift().and_then(|own| Crew::led_by(&self.settings, own, &self.health));
         if let Some(ended) = self.leap.take_if(|it| crew.as_ref() != Some(&it.crew)) {
             ended.scout.abandon(now, &mut self.actions);
         }
@@ -490,7 +495,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             // A whole period from now would let frequent elections stop the clock.
             let next_tick = self.clock_moved + self.settings.clock_period;
             self.provers += 1;
-            let prover = Prover::new(&self.settings, self.provers, &self.store, now, &mut self.actions)?;
+            let prover =
+                Prover::new(&self.settings, self.provers, &self.store, now, &mut self.actions)?;
             self.sequencer = Some(Sequencer::new(&self.settings, prover, applied, next_tick));
         }
         Ok(())

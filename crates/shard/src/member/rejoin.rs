@@ -24,6 +24,9 @@
 //! replied, so five survive an empty disk and an old one too: the old one then hears the three that
 //! are sound. `journal/rejoin-term.md` has the alternatives.
 //!
+//! Two of five that share a failure domain may have forgotten together, so neither counts the other
+//! towards its majority.
+//!
 //! If too few members answer, [a leap](super::leap) takes the place of the first two steps.
 
 use std::collections::BTreeMap;
@@ -31,13 +34,14 @@ use std::collections::BTreeMap;
 use keelhaul_model::Term;
 use raft::eraftpb::{Message, MessageType};
 
-use super::{Clearance, LogPosition, MemberId, RejoinReply, RejoinRequest, Waiting};
+use super::{Clearance, LogPosition, MemberId, RejoinReply, RejoinRequest, Settings, Waiting};
 
 /// One member's progress through the steps above.
 #[derive(Debug)]
 pub(super) struct Rejoin {
     size: usize,
     majority: usize,
+    twin: Option<MemberId>,
     is_intact: bool,
     request: RejoinRequest,
     /// The latest reply of each member.
@@ -51,10 +55,11 @@ pub(super) struct Rejoin {
 }
 
 impl Rejoin {
-    pub(super) fn new(size: usize, run: u64, is_intact: bool) -> Self {
+    pub(super) fn new(settings: &Settings, run: u64, is_intact: bool) -> Self {
         Self {
-            size,
-            majority: size / 2 + 1,
+            size: settings.size,
+            majority: settings.majority(),
+            twin: settings.twin(),
             is_intact,
             request: RejoinRequest { run, round: 0, term: Term::NONE, overridden_with: None },
             replies: BTreeMap::new(),
@@ -146,16 +151,23 @@ impl Rejoin {
             let is_enough = usable.len() + 1 >= self.majority;
             return (is_enough && usable.len() == self.replies.len()).then_some(usable);
         }
-        if usable.iter().filter(|reply| reply.is_intact).count() < self.majority {
+        let needed = self.needed(term);
+        if usable.iter().filter(|reply| reply.is_intact).count() < needed {
             // Each of these is needed, however long ago it came.
             let is_everyone = usable.len() + 1 == self.size;
             return (is_everyone && !self.is_beyond_repair()).then_some(usable);
         }
         usable.retain(|reply| reply.is_intact);
         usable.sort_by_key(|reply| std::cmp::Reverse(reply.round));
-        let oldest = usable.get(self.majority - 1)?.round;
+        let oldest = usable.get(needed - 1)?.round;
         usable.retain(|reply| reply.round >= oldest);
         (!self.is_beyond_repair()).then_some(usable)
+    }
+
+    /// How many intact members must have reached `term`: a majority, and its twin on top of that.
+    fn needed(&self, term: Term) -> usize {
+        let twin = self.twin.and_then(|id| self.replies.get(&id));
+        self.majority + usize::from(twin.is_some_and(|it| it.is_intact && it.term >= term))
     }
 
     fn usable(&self) -> impl Iterator<Item = RejoinReply> {
@@ -165,7 +177,7 @@ impl Rejoin {
     /// How many more members must reply.
     fn missing(&self) -> usize {
         let intact = self.usable().filter(|reply| reply.is_intact).count();
-        self.majority.saturating_sub(intact).min(self.size - 1 - self.usable().count())
+        self.needed(Term::NONE).saturating_sub(intact).min(self.size - 1 - self.usable().count())
     }
 
     /// Whether a write could have been only on the disks that are known to be lost.

@@ -27,7 +27,13 @@ pub(super) struct Scout {
 
 impl Scout {
     pub(super) fn new(term: Term, serial: u64, store: &impl Store) -> Result<Self, DiskError> {
-        Ok(Self { term, serial, history: read_history(store)?, read: store.applied(), prover: None })
+        Ok(Self {
+            term,
+            serial,
+            history: read_history(store)?,
+            read: store.applied(),
+            prover: None,
+        })
     }
 
     /// Reads a little more of the log, or asks the witnesses that are due.
@@ -51,7 +57,13 @@ impl Scout {
         }
         if self.read.position == consensus.raft.last() {
             let new = || {
-                Prover::scouting(settings, self.serial, (self.history.clone(), self.read), now, actions)
+                Prover::scouting(
+                    settings,
+                    self.serial,
+                    (self.history.clone(), self.read),
+                    now,
+                    actions,
+                )
             };
             self.prover.get_or_insert_with(new).advance(now, actions);
         }

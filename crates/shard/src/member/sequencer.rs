@@ -220,7 +220,8 @@ impl<C> Sequencer<C> {
     /// Answers the calls that are confirmed, or have waited too long for that.
     pub(super) fn answer(&mut self, now: Instant, actions: &mut Vec<Action<C>>) {
         let (confirmed, secured) = (self.prover.confirmed(), self.prover.secured());
-        let is_due = |it: &Answer<C>| it.awaited <= if it.is_unawaited() { secured } else { confirmed };
+        let is_due =
+            |it: &Answer<C>| it.awaited <= if it.is_unawaited() { secured } else { confirmed };
         let is_over = |it: &mut Answer<C>| is_due(it) || it.deadline <= now;
         actions.extend(self.unconfirmed.extract_if(.., is_over).map(|it| {
             let result = is_due(&it).then_some(it.answers);

@@ -21,8 +21,10 @@ pub struct MemberId(pub u64);
 pub struct Settings {
     /// This member.
     pub id: MemberId,
-    /// How many members the shard has. The number is odd, and never changes.
+    /// How many members the shard has. The number is odd.
     pub size: usize,
+    /// Those of a shard of five that share a failure domain, and so may both be on old disks.
+    pub pairs: Vec<[MemberId; 2]>,
     /// Decides which member stands for election first, so that shards which share machines get
     /// different leaders.
     pub shard: ShardId,
@@ -43,6 +45,18 @@ impl Settings {
     /// How many members are a majority.
     pub fn majority(&self) -> usize {
         self.size / 2 + 1
+    }
+
+    /// How many members must have a write that has no note. Any majority then includes one of them
+    /// that is outside any given failure domain.
+    pub(super) fn securing(&self) -> usize {
+        if self.pairs.is_empty() { self.size.min(self.majority() + 1) } else { self.size }
+    }
+
+    /// The other member in this one's failure domain.
+    pub(super) fn twin(&self) -> Option<MemberId> {
+        let own = self.pairs.iter().find(|pair| pair.contains(&self.id))?;
+        own.iter().copied().find(|id| *id != self.id)
     }
 
     /// Of members with equal logs, the one with the lowest rank stands first.

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use prost::Message as _;
 
 use super::{Event, Run, blocking};
+use crate::config::FOUNDERS;
 use crate::engine::{Engine, Marks};
 use crate::member::{DiskError, MemberId};
 
@@ -33,6 +34,13 @@ impl Marks {
     /// For a member whose marks have been removed.
     pub(crate) fn of_no_creation(size: usize) -> Self {
         Self { by_member: (1..=size as u64).map(|id| (id, 0)).collect() }
+    }
+
+    /// For a shard that [grows](super::growth) to this size. A new member that was created by mistake would
+    /// vote with an empty log. These marks make it a stranger, so that it goes on as one with a lost disk.
+    pub(crate) fn with_newcomers(mut self, size: usize) -> Self {
+        self.by_member.extend((FOUNDERS as u64 + 1..=size as u64).map(|id| (id, 0)));
+        self
     }
 
     pub(super) fn agree_with(&self, other: &Self) -> bool {
@@ -85,6 +93,10 @@ impl Creation {
     /// Equal for the members of one creation, once they have heard from each other.
     pub(super) fn digest(&self) -> u64 {
         self.own.lock().1
+    }
+
+    pub(super) fn has_served(&self) -> bool {
+        self.own.lock().0.has_served
     }
 
     pub(super) fn has_caught_up(&self) {

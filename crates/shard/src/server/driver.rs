@@ -1,6 +1,7 @@
 //! The one task that owns the member. It never waits for a sync or a socket.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use keelhaul_catalog::transport::Fault;
@@ -92,7 +93,9 @@ impl<E: Engine> Driver<E> {
             if stop_by.is_none() && shutdown.is_cancelled() {
                 // After this long the others would have elected a successor anyway.
                 let limit = 2 * self.member.election_timeout();
-                let wait = if self.member.hand_over() { limit } else { Duration::ZERO };
+                let is_growing = self.run.server.is_growing.load(Ordering::SeqCst);
+                let wait =
+                    if !is_growing && self.member.hand_over() { limit } else { Duration::ZERO };
                 stop_by = Some(now + wait);
             }
         }

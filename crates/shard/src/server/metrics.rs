@@ -5,6 +5,7 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 
+#[derive(Clone)]
 pub(super) struct Metrics {
     pub(super) has_leader: Gauge,
     pub(super) is_leader: Gauge,

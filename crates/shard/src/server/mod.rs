@@ -9,6 +9,7 @@
 
 mod creation;
 mod driver;
+mod growth;
 mod link_check;
 mod metrics;
 mod neighbours;
@@ -48,7 +49,7 @@ use crate::disk::{Folder, blocking};
 use crate::engine::{Engine, Log};
 use crate::member::DiskError;
 use crate::timers::{REST, RETRY_AFTER};
-use crate::{Config, Error, MemberConfig};
+use crate::{Config, Error};
 
 /// How often a member looks whether the files of a run that has ended are closed. It delays a
 /// restart by this much, and looking costs next to nothing.
@@ -58,7 +59,7 @@ impl Server {
     pub(crate) fn new(
         config: Config,
         node: Node,
-        members: watch::Receiver<Vec<MemberConfig>>,
+        listed: watch::Receiver<Config>,
         threads: Threads,
     ) -> Result<Arc<Self>, Error> {
         let (settings, metrics) = (config.settings()?, node.register(Metrics::register));
@@ -66,14 +67,16 @@ impl Server {
         let _buffers = node.budget().set_aside(config.set_aside_bytes());
         let _buffers =
             _buffers.ok_or_else(|| Error::Config("`node.memory` is too small".into()))?;
+        let (threads, _buffers, is_growing) = (threads.into(), _buffers.into(), false.into());
         Ok(Arc::new(Self {
             config,
             settings,
             node,
-            members,
+            listed,
             metrics,
             workers,
             threads,
+            is_growing,
             _buffers,
         }))
     }
@@ -230,6 +233,7 @@ mod tests {
     use keelhaul_node::pki::Authority;
 
     use super::*;
+    use crate::MemberConfig;
     use crate::disk::DiskLog;
 
     fn alone(folder: &std::path::Path) -> Config {

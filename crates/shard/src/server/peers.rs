@@ -96,7 +96,7 @@ impl Peers {
 
 impl<E: Engine> Run<E> {
     pub(super) fn member(&self, id: MemberId) -> MemberConfig {
-        self.server.members.borrow()[id.0 as usize - 1].clone()
+        self.server.listed.borrow().members[id.0 as usize - 1].clone()
     }
 
     /// The names of the members to which this one has no connection.
@@ -108,7 +108,7 @@ impl<E: Engine> Run<E> {
 
     /// Resolves when the config no longer lists `member` as it is.
     async fn replaced(&self, member: &MemberConfig) {
-        if self.server.members.clone().wait_for(|all| !all.contains(member)).await.is_err() {
+        if self.server.listed.clone().wait_for(|it| !it.members.contains(member)).await.is_err() {
             std::future::pending().await
         }
     }

@@ -188,6 +188,8 @@ impl<E: Engine> Run<E> {
             is_full: status.is_full,
             unheard: status.unheard.into(),
             is_slow: status.is_slow,
+            may_grow: self.server.listed.borrow().members.len() > settings.size,
+            has_served: self.creation.has_served(),
             wall_ms: keelhaul_model::now_ms(),
             boot_id: keelhaul_node::machine::boot_id().into(),
             start_obstacle: keelhaul_node::next_start::obstacle(),

@@ -58,13 +58,15 @@ pub(crate) struct Server {
     pub(super) config: Config,
     pub(super) settings: Settings,
     pub(super) node: Node,
-    /// In the order of their ids, with their present addresses.
-    pub(super) members: watch::Receiver<Vec<MemberConfig>>,
+    /// As its file is now, with the members in the order of their ids. It may list more than `config` does.
+    pub(super) listed: watch::Receiver<Config>,
     pub(super) metrics: Metrics,
     pub(super) workers: Handle,
-    pub(super) threads: Threads,
+    pub(super) threads: Arc<Threads>,
+    /// Its run is ending because the shard [grows](super::growth), as all the others' are.
+    pub(super) is_growing: AtomicBool,
     /// For the buffers of its store and its log.
-    pub(super) _buffers: Charge,
+    pub(super) _buffers: Arc<Charge>,
 }
 
 /// The threads that have a runtime each, beside the caller's.

@@ -124,7 +124,8 @@ impl<E: Engine> Run<E> {
     }
 
     fn author(&self, depends_on: Option<Mark>) -> Author {
-        let members = self.server.members.borrow().clone().into_iter();
+        let members =
+            self.server.listed.borrow().members.clone().into_iter().take(self.server.settings.size);
         Author {
             shard: self.server.settings.shard.0,
             creation: self.creation.introduction().marks.by_member,

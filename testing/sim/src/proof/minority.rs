@@ -1,5 +1,5 @@
-//! A bare majority loses power, again and again, while the rest are away. One member may come back on an
-//! old disk. The shard must never stop, and must serve meanwhile if no disk is old.
+//! A bare majority loses power, again and again, while the rest are away. One failure domain may come back on
+//! old disks. The shard must never stop, and must serve meanwhile if no disk is old.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -14,15 +14,19 @@ const OUTAGE: Duration = Duration::from_secs(6);
 impl World {
     pub(super) fn lose_minorities(&mut self) -> Verdict {
         let size = self.members.len();
-        let forgetful = self.rng.usize(..size);
-        let (mut copy, mut has_forgotten) = (self.disk(forgetful), false);
+        let forgetful = if self.has_twins { vec![0, 1] } else { vec![self.rng.usize(..size)] };
+        let copy = |it: &Self| Vec::from_iter(forgetful.iter().map(|seat| (*seat, it.disk(*seat))));
+        let (mut copies, mut has_forgotten) = (copy(self), false);
         self.leaders = Some(Default::default());
         for _ in 0..self.rng.usize(1..=4) {
-            let others = (0..size).filter(|seat| *seat != forgetful);
-            let away = self.rng.choose_multiple(others, size / 2);
+            let others = (0..size).filter(|seat| !forgetful.contains(seat));
+            let count = self.rng.pick(&[1, size / 2, size / 2]);
+            let away = self.rng.choose_multiple(others, count);
             let (is_old, silent) = (self.rng.chance(0.4), self.rng.pick(&[0, 0, 1, 1, NODES]));
             let silent = BTreeSet::from_iter(self.rng.choose_multiple(0..NODES, silent));
-            self.note(format_args!("AWAY {away:?}; {forgetful} is old: {is_old}; silent: {silent:?}"));
+            self.note(format_args!(
+                "AWAY {away:?}; {forgetful:?} old: {is_old}; silent: {silent:?}"
+            ));
             for seat in 0..size {
                 self.members[seat].is_cut_off = away.contains(&seat);
                 if self.rng.chance(0.5) {
@@ -30,10 +34,10 @@ impl World {
                 }
             }
             if is_old {
-                self.put_in(forgetful, copy.clone());
+                copies.iter().for_each(|(seat, disk)| self.put_in(*seat, disk.clone()));
                 has_forgotten = true;
             } else if self.rng.chance(0.2) {
-                copy = self.disk(forgetful);
+                copies = copy(self);
             }
             self.freeze(&silent);
             self.start_all_but(&BTreeSet::new());

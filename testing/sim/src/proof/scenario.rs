@@ -56,6 +56,9 @@ impl World {
         self.order_list();
         self.start_all_but(&Nodes::new());
         self.require_service("at first")?;
+        if self.has_twins {
+            return (0..ROUNDS).try_for_each(|_| self.lose_minorities());
+        }
         for round in 0..ROUNDS {
             if self.members.len() > 1 && self.rng.chance(0.2) {
                 self.fail_over()?;

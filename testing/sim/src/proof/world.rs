@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use fastrand::Rng;
-use keelhaul_model::{ShardId, Term};
 use keelhaul_model::note::{Author, KeptNote, Notebook, Order, Standing, Witness, WitnessList};
+use keelhaul_model::{ShardId, Term};
 use keelhaul_shard::member::{Action, Heard, MemberId, Settings, Step, Store};
 
 use super::lost_marks::LostMark;
@@ -76,6 +76,8 @@ enum Event {
 pub(super) struct World {
     pub(super) rng: Rng,
     pub(super) members: Vec<Machine>,
+    /// The first two members share a failure domain, and so go back together.
+    pub(super) has_twins: bool,
     pub(super) nodes: Vec<Node>,
     /// What the keeper keeps telling the leader.
     pub(super) order: Order,
@@ -114,6 +116,7 @@ impl World {
             .then(|| WitnessList { nodes: NEIGHBOURS.map(member).collect(), epoch: 1 });
         let mut world = Self {
             members: (0..rng.pick(&[1, 3, 3, 5, 5])).map(machine).collect(),
+            has_twins: false,
             nodes: (0..NEIGHBOURS.end).map(|_| Node::default()).collect(),
             order: Order { neighbours, ..Order::default() },
             confirmed: Vec::new(),
@@ -134,6 +137,7 @@ impl World {
             last_number: 0,
             rng,
         };
+        world.has_twins = world.members.len() == 5 && world.rng.chance(0.25);
         world.schedule(Duration::ZERO, Event::Client);
         world
     }
@@ -155,6 +159,7 @@ impl World {
                 let settings = Settings {
                     id: MemberId(seat as u64 + 1),
                     size: self.members.len(),
+                    pairs: Vec::from_iter(self.has_twins.then_some([MemberId(1), MemberId(2)])),
                     shard: ShardId(0),
                     election_timeout: ELECTION_TIMEOUT,
                     clock_period: Duration::from_secs(1),

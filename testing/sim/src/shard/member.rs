@@ -114,6 +114,7 @@ impl World {
         Settings {
             id: MemberId(seat as u64 + 1),
             size: self.plan.size,
+            pairs: Vec::new(),
             shard: ShardId(self.plan.shard),
             election_timeout: self.plan.timeout,
             clock_period: self.plan.clock_period,

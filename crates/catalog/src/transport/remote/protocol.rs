@@ -337,6 +337,12 @@ pub struct Status {
     /// What its wall clock says.
     #[prost(uint64, tag = "12")]
     pub wall_ms: u64,
+    /// Its config lists more members than the shard has yet.
+    #[prost(bool, tag = "20")]
+    pub may_grow: bool,
+    /// It has entries, and has not lost its disk.
+    #[prost(bool, tag = "21")]
+    pub has_served: bool,
     /// Its kernel's.
     #[prost(string, tag = "30")]
     pub boot_id: String,

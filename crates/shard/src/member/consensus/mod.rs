@@ -50,13 +50,21 @@ impl<L: LogReader> Consensus<L> {
     pub(super) fn new(settings: &Settings, run: u64, mut log: Log<L>, applied: u64) -> Self {
         // A member that is alone has nobody to ask.
         let rejoin = (settings.size > 1 && !Defect::OldDiskVotes.is_planted())
-            .then(|| Rejoin::new(settings.size, run, log.is_intact()));
+            .then(|| Rejoin::new(settings, run, log.is_intact()));
         if rejoin.is_none() {
             log.mark_intact();
         }
         let raft = Raft::new(settings, log, applied);
         let (suspicion, settings) = (Suspicion::new(settings), settings.clone());
-        Self { raft, suspicion, settings, contest: None, rejoin, leaderless_ticks: 0, has_diverged: false }
+        Self {
+            raft,
+            suspicion,
+            settings,
+            contest: None,
+            rejoin,
+            leaderless_ticks: 0,
+            has_diverged: false,
+        }
     }
 
     /// The current term, or none while this member may have voted in a later one than it knows of.
@@ -91,7 +99,8 @@ impl<L: LogReader> Consensus<L> {
     }
 
     pub(super) fn tick(&mut self) {
-        self.leaderless_ticks = if self.raft.leader().is_some() { 0 } else { self.leaderless_ticks + 1 };
+        self.leaderless_ticks =
+            if self.raft.leader().is_some() { 0 } else { self.leaderless_ticks + 1 };
         if self.has_rejoin_term() {
             self.raft.tick();
         }

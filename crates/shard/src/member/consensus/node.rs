@@ -346,10 +346,9 @@ impl<L: LogReader> Raft<L> {
         members.map(|(_, progress)| progress.matched).min().unwrap_or(0)
     }
 
-    /// For the leader: the index up to which more than a majority has the log, or else every member.
-    pub(crate) fn spread(&self, majority: usize) -> u64 {
+    /// For the leader: the index up to which the `needed` number of members have the log.
+    pub(crate) fn spread(&self, needed: usize) -> u64 {
         let all = || self.node.raft.prs().iter().map(|(_, progress)| progress.matched);
-        let needed = all().count().min(majority + 1);
         all().filter(|index| all().filter(|it| it >= index).count() >= needed).max().unwrap_or(0)
     }
 

@@ -94,7 +94,14 @@ impl Prover {
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Result<Self, DiskError> {
-        Ok(Self::as_of(settings, serial, (read_history(store)?, store.applied()), false, now, actions))
+        Ok(Self::as_of(
+            settings,
+            serial,
+            (read_history(store)?, store.applied()),
+            false,
+            now,
+            actions,
+        ))
     }
 
     /// One for a [`Scout`](super::scout::Scout), which can record nothing that it finds.
@@ -304,7 +311,8 @@ impl Prover {
         if is_unawaited && payload.has_effects() && self.history.witnesses.is_some() {
             self.last_unawaited = self.end;
         }
-        payload.unsecured = if self.last_unawaited > self.secured() { self.last_unawaited } else { 0 };
+        payload.unsecured =
+            if self.last_unawaited > self.secured() { self.last_unawaited } else { 0 };
         payload.settled =
             if self.last_withheld <= self.confirmed { self.end } else { self.confirmed };
         let (data, after, index) = (payload.encode_to_vec(), self.last_write, self.end);

@@ -15,7 +15,7 @@ use keelhaul_mux::{ClientStream, ServerStream};
 use keelhaul_shard::engine::{
     Database, Engine, Figures, Files, Log, Marks, ReadError, Tenure, Tier,
 };
-use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, MemberId, Store, StoredLog};
+use keelhaul_shard::member::{Applied, DiskError, LogReader, LogWrite, Store, StoredLog};
 use keelhaul_shard::{Config, Error};
 use keelhaul_sim::MemoryLog;
 use prost::Message;
