@@ -220,12 +220,14 @@
 
 ### The catalog
 
+- [A bare majority goes on by the notes, and leaps to an unused era of terms](bare-majority-leaps.md). Two of three serve after a power cut.
 - [A move of a key range is called off by removing its destination](calling-off-a-move.md). A lost destination had left a move that could never end.
 - [The catalog is our own Raft shard, and no longer etcd](catalog-on-raft.md). Why etcd was chosen, why it lost, and what we now have to test ourselves.
 - [A read that fails twice marks a catalog member's disk as damaged](catalog-read-errors.md). Counting the first failure could discard every disk of a shard.
 - [A read asks the leader for the keys, and another member for its term](catalog-reads.md). It is linearizable in one round trip, with no lease. The figures are from etcd.
 - [A catalog member tells a damaged log from a torn one](damaged-log-end.md). One flipped bit could silently drop 8 MB of writes.
 - [A shard's members are fixed, and keys move only to a place that is empty](fixed-shards.md). Old rows had brought deleted objects back.
+- [A shard grows from three members to five by changing over at once](growing-a-shard.md). From three members to five with no stop.
 - [Each commit counts its bucket's usage, and indexes by time what a rule covers](index-by-time.md). Expiry would have rested for 53 days.
 - [Every wait is counted by the shard's own clock](logical-clock.md). Wrong wall clocks could have a delete applied twice.
 - [A key range moves as files and a log of changes](moves-by-files.md). Copying row by row would have taken hours.
@@ -480,6 +482,7 @@
 - [A restore or a recovery forgot keys, so that repeats were applied again](bugs/restore-forgets-keys.md).
 - [A restore did nothing after an interrupted one, and succeeded](bugs/restore-is-taken-for-an-interrupted-one.md).
 - [A restore left lost objects that nobody could delete](bugs/restore-leaves-records-with-no-bucket.md).
+- [A restore could go on setting one guard for ever](bugs/restore-never-ends-if-answers-are-lost.md).
 - [A restore replaced whole shards unasked, and saved nothing of them](bugs/restore-saves-nothing-without-a-root.md).
 - [A restore revived revoked access, lifted locks, and published private objects](bugs/restore-widens-access.md).
 - [A restore with a slow clock let a retry apply twice](bugs/restore-with-a-slow-clock.md).

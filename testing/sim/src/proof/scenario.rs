@@ -341,6 +341,7 @@ impl World {
         silent: &Nodes,
     ) -> Verdict {
         let zombie = (disaster == Disaster::Zombie).then_some(leader);
+        self.only_reads = zombie.is_some() && self.rng.chance(0.5);
         for (seat, member) in self.members.iter_mut().enumerate() {
             member.is_cut_off = member.is_paused;
             if zombie != Some(seat) {
@@ -368,6 +369,7 @@ impl World {
             self.run_for(ELECTION_TIMEOUT * 3)?;
         }
         self.note(format_args!("CALM"));
+        self.only_reads = false;
         for member in &mut self.members {
             (member.is_paused, member.is_cut_off) = (false, false);
             member.frozen.clear();

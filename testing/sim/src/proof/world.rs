@@ -81,6 +81,8 @@ pub(super) struct World {
     pub(super) nodes: Vec<Node>,
     /// What the keeper keeps telling the leader.
     pub(super) order: Order,
+    /// The client writes nothing, so a new reign leaves the marks in the notes as they were.
+    pub(super) only_reads: bool,
     /// The numbers of the writes that have been confirmed, in order.
     pub(super) confirmed: Vec<u64>,
     /// No storage node that is heard may know of a confirmed write. It is then noted, and not a failure.
@@ -119,6 +121,7 @@ impl World {
             has_twins: false,
             nodes: (0..NEIGHBOURS.end).map(|_| Node::default()).collect(),
             order: Order { neighbours, ..Order::default() },
+            only_reads: false,
             confirmed: Vec::new(),
             may_hide_loss: false,
             has_hidden_loss: false,
@@ -306,7 +309,8 @@ impl World {
             if machine.process.as_ref().is_some_and(|it| it.member.standing().is_some())
                 && !machine.is_paused
             {
-                let (is_first, is_write) = (!machine.has_answered, self.rng.chance(0.7));
+                let (is_first, is_write) =
+                    (!machine.has_answered, !self.only_reads && self.rng.chance(0.7));
                 let (number, after) = (self.last_number, self.confirmed.len());
                 let is_awaited = is_write && self.rng.chance(0.8);
                 let request = Request { number, is_write, is_awaited, after };
