@@ -19,14 +19,8 @@ use keelhaul_model::Term;
 use super::consensus::Consensus;
 use super::health::Health;
 use super::scout::Scout;
+use super::types::{TERMS_IN_AN_ERA, era_of};
 use super::{Action, Adrift, Clearance, DiskError, LogReader, MemberId, Message, Settings};
-
-/// Far more than the elections that a shard holds while no witness takes a note.
-const TERMS_IN_AN_ERA: u64 = 1_000_000;
-
-pub(super) fn era_of(term: Term) -> u64 {
-    term.0 / TERMS_IN_AN_ERA
-}
 
 /// The members that would leap, each as it last said that it was.
 #[derive(PartialEq)]

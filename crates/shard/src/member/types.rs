@@ -71,6 +71,13 @@ impl Settings {
     }
 }
 
+/// Far more than the elections that a shard holds while no witness takes a note. See [`leap`](super::leap).
+pub(super) const TERMS_IN_AN_ERA: u64 = 1_000_000;
+
+pub(super) fn era_of(term: Term) -> u64 {
+    term.0 / TERMS_IN_AN_ERA
+}
+
 /// A place in the Raft log. Of two logs, the one whose end is greater is the more up to date.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, prost::Message)]
 #[prost(prost_path = "keelhaul_model::proto")]

@@ -10,8 +10,8 @@ use raft::eraftpb::{self, Entry, MessageType};
 use raft::{ProgressState, RawNode, SnapshotStatus, StateRole};
 
 use super::continuity::Continuity;
-use crate::member::leap::era_of;
 use crate::member::log::Log;
+use crate::member::types::era_of;
 use crate::member::writes::Writes;
 use crate::member::{
     Action, Applied, DiskError, LogPosition, LogReader, MemberId, Message, Settings,

@@ -23,9 +23,8 @@ use prost::Message as _;
 use self::links::Links;
 use self::opening::Inquiry;
 use self::tail::Signer;
-use super::leap::era_of;
 use super::message::Payload;
-use super::types::chain;
+use super::types::{chain, era_of};
 use super::{Action, Applied, DiskError, Settings, Store};
 
 /// A larger entry is noted only after its commit, which costs its writes one more sync.
