@@ -1,6 +1,6 @@
 # A resting upload ends if its gateway dies while its shard is down
 
-**Status:** open. No fix has been tried.
+**Status:** mended.
 
 **Found by** an independent test of the gateway's fixes.
 
@@ -10,9 +10,12 @@ kills the upload's own gateway, and it then times out "waiting for credit". If t
 **Cause.** A client resumes an upload as soon as its connection is lost, whether or not its source has more bytes. That takes the shard, and the call's timeout covers it.
 This is read from the code and fits the script. The first sighting was not traced.
 
-**What could mend it.** Each client could stop its timeout while the source has nothing new. An upload's failure would then be reported only at its next write, and one that waits for longer than
-`abandon_after` would be lost all the same.
+**Fix.** An upload that loses its stream while it waits for its source *rests*. When it runs out of time, it asks the source. If that still has nothing, it gets a new
+timeout, and if it has something, one last one. So it goes on resuming, which keeps its checkpoint and its followers alive, and still hears at once of a lasting error.
+A file never rests, and neither does a pipe whose upload has never had a stream: a wrong address fails as before.
 
-**Test.** [Its script](../../testing/known-bugs/transport/resting-upload-ends-with-its-gateway-while-a-shard-is-down.py) is expected to fail.
+Waiting on a stand-in stream until the source woke was simpler, but a live upload's flushed bytes would not have been sent again meanwhile.
+
+**Tests.** `a_resting_upload_outlasts_its_timeout_and_has_one_more_once_its_source_wakes`, and Go's `TestARestingUploadOutlastsItsTimeoutUntilItsCallerWakes`.
 
 **Topic:** In the clients and commands.

@@ -45,6 +45,8 @@ func newSeekable(body io.Reader, memory *budget.Budget) *seekable {
 
 func (s *seekable) rereadable() bool { return true }
 
+func (s *seekable) rested() bool { return false }
+
 func (s *seekable) begin(u *upload) (*piece, error) {
 	if err := s.rewind(); err != nil || u.commitBegun || s.length > mux.SmallBody*blockSize {
 		return nil, err

@@ -65,6 +65,8 @@ type spool struct {
 	asked     uint64 // the checkpoint that this attempt has asked for
 	tail      []byte // what has been flushed of the block after blocks
 	previewed uint64 // where this attempt's last preview ended
+	rests     bool   // an attempt was lost while it waited for the caller
+	restsAt   uint64 // how much the caller had given by then
 }
 
 func newSpool(memory *budget.Budget, stripe *stripeSize) *spool {
@@ -169,6 +171,14 @@ func (s *spool) discard() {
 
 func (s *spool) rereadable() bool { return false }
 
+func (s *spool) rested() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	rested := s.rests
+	s.rests = rested && !s.ended && s.size()+uint64(len(s.tail)) == s.restsAt
+	return rested
+}
+
 // begin waits until it is clear whether the body is small enough to leave with its request.
 func (s *spool) begin(u *upload) (*piece, error) {
 	s.mu.Lock()
@@ -225,13 +235,15 @@ func (s *spool) skip(u *upload, saved checksum.Prefix) error {
 	return errOtherBytesForgotten
 }
 
-func (s *spool) next(u *upload) (piece, error) {
+func (s *spool) next(u *upload) (_ piece, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// An attempt that has sent all there is, and then lasts a while, has got as far as it could. So the
 	// connections that are lost during a long stall do not add up.
 	defer func(since time.Time) {
-		if time.Since(since) >= answerTime && !s.short && s.position().Size == u.sent {
+		hasCaughtUp := !s.short && s.position().Size == u.sent
+		s.rests, s.restsAt = err != nil && hasCaughtUp && !s.ended, s.size()+uint64(len(s.tail))
+		if hasCaughtUp && time.Since(since) >= answerTime {
 			u.progressed()
 		}
 	}(time.Now())

@@ -20,7 +20,7 @@ use keelhaul_model::object::{IdempotencyKey, PartId, Put, PutEnd, PutStart, requ
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
 use prost::Message;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use self::backlog::Backlog;
 use self::checksum::{RunningChecksum, SourceChanged};
@@ -31,6 +31,7 @@ use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
 use crate::requests::written;
+use crate::timing::POLL_PERIOD;
 use crate::{Client, Error, ObjectInfo, PutOptions, Result, Source, Written, memory};
 
 /// A small body leaves with its request, and so takes one round trip.
@@ -106,7 +107,13 @@ impl Client {
                 (|key| request(key, resume, start_over), |key| request(key, true, false));
             let opened =
                 body.open(&mut operation, attempt, (!resume).then_some(salt), &mut is_small);
-            let (mut exchange, first_blocks) = opened.await?;
+            let (mut exchange, first_blocks) = match opened.await {
+                Ok(opened) => opened,
+                Err(error) => {
+                    body.outlast(&mut operation, error).await?;
+                    continue;
+                }
+            };
             let sender = Sender::new(&mut operation, &mut body, &mut exchange, &resumption);
             let fault = match sender.run(resume, first_blocks).await {
                 Ok(written) => {
@@ -144,7 +151,9 @@ impl Client {
             if may_have_begun || options.live || fault.kind() == ErrorKind::Superseded {
                 body.checkpoint = Checkpoint::Expected;
             }
-            operation.recover(exchange, fault).await?;
+            if let Err(error) = operation.recover(exchange, fault).await {
+                body.outlast(&mut operation, error).await?;
+            }
         }
     }
 }
@@ -239,6 +248,8 @@ struct Body<S> {
     checkpoint: Checkpoint,
     /// The furthest that it has left, in any attempt.
     gone: u64,
+    /// It lost its stream while it waited for its source, which is not known to have given anything since.
+    rests: bool,
 }
 
 /// What is known of the upload's checkpoint.
@@ -266,7 +277,23 @@ impl<S: Source> Body<S> {
             slow_account: None,
             checkpoint: if resume { Checkpoint::Expected } else { Checkpoint::NotHeardOf },
             gone: 0,
+            rests: false,
         }
+    }
+
+    /// Gives `error` back, unless the operation has only run out of time while its source had nothing for it.
+    /// It then has a new timeout, as it does once more when the source has something.
+    async fn outlast(&mut self, operation: &mut Operation, error: Error) -> Result<()> {
+        use ErrorKind::{Busy, Draining, OutcomeUnknown, TimedOut, Unavailable};
+        let may_pass = matches!(error.cause_kind(), Busy | Draining | OutcomeUnknown | TimedOut | Unavailable);
+        if !self.rests || !may_pass || operation.retry.deadline().is_some_and(|it| it <= Instant::now()) {
+            return Err(error);
+        }
+        // Boxed, so that the many uploads that never fail do not carry room for it.
+        let ready = Box::pin(timeout(POLL_PERIOD, self.reader.ready())).await.ok().transpose();
+        self.rests = ready.map_err(|error| operation.give_up(error.into()))?.is_none();
+        operation.retry.progress();
+        Ok(())
     }
 
     fn should_resume(&self) -> bool {

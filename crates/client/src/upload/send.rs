@@ -230,7 +230,8 @@ impl<'a, S: Source> Sender<'a, S> {
         // An attempt that has caught up with its source, and then lasted a while, has got as far as
         // it could. So the connections that are lost during a long stall do not add up.
         let has_caught_up = self.body.sums.sent == self.body.sums.furthest;
-        match ready.is_err() && has_caught_up && since.elapsed() >= ANSWER_TIME {
+        self.body.rests = ready.is_err() && has_caught_up;
+        match self.body.rests && since.elapsed() >= ANSWER_TIME {
             true => self.operation.retry.progress(),
             false => self.operation.retry.excuse(since),
         }
