@@ -28,7 +28,7 @@ func TestARestingUploadOutlastsItsTimeoutUntilItsCallerWakes(t *testing.T) {
 	isCut.Store(true)
 	// Each of these takes a timeout to fail, and the first also has the connections cut.
 	for range 2 {
-		if _, err := cuttable.Head(ctx, s.bucket, "rests", nil); !errors.Is(err, keelhaul.ErrTimeout) {
+		if _, err := cuttable.Stat(ctx, s.bucket, "rests", nil); !errors.Is(err, keelhaul.ErrTimeout) {
 			t.Fatalf("got %v", err)
 		}
 	}

@@ -20,14 +20,7 @@ pub struct BucketChange {
 impl Client {
     /// Makes all of a change or none of it, and returns once it is in force everywhere.
     pub async fn change_bucket(&self, bucket: &str, change: BucketChange) -> Result<()> {
-        let changes = |settings: BucketSettings| {
-            let present = settings.pending_versioning.or(settings.versioning);
-            let versioning = change.versioning(present)?.map(Change::Versioning);
-            let (feed, log_to) = (change.feed.then_some(true), change.log_to.clone());
-            let all = [versioning, feed.map(Change::Feed), log_to.map(Change::LogTo)];
-            Ok(all.into_iter().flatten().collect())
-        };
-        self.change_all(bucket, changes).await
+        self.change_all(bucket, |settings| change.to(&settings)).await
     }
 
     /// Sets how long a bucket keeps old versions, and returns once that is in force everywhere.
@@ -40,6 +33,15 @@ impl Client {
 }
 
 impl BucketChange {
+    /// What this comes to for a bucket with these settings. A change that is under way counts as made.
+    fn to(&self, settings: &BucketSettings) -> Result<Vec<Change>> {
+        let present = settings.pending_versioning.or(settings.versioning);
+        let versioning = self.versioning(present)?.map(Change::Versioning);
+        let (feed, log_to) = (self.feed.then_some(true), self.log_to.clone());
+        let all = [versioning, feed.map(Change::Feed), log_to.map(Change::LogTo)];
+        Ok(all.into_iter().flatten().collect())
+    }
+
     fn versioning(&self, present: Option<Versioning>) -> Result<Option<Versioning>> {
         let refuse = |reason| Err(Error::new(ErrorKind::Invalid, reason));
         let old = present.unwrap_or_default();
@@ -63,5 +65,19 @@ impl BucketChange {
             }
         };
         Ok(Some(Versioning { keep_ms, suspended: false, locked: old.locked || self.lock, ..old }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn off_suspends_a_change_that_is_still_under_way() {
+        let pending = Versioning { keep_ms: 5, ..Versioning::default() };
+        let settings = BucketSettings { pending_versioning: Some(pending), ..Default::default() };
+        let off = BucketChange { keep_old: Some(KeepOld::Off), ..BucketChange::default() };
+        let suspended = Change::Versioning(Versioning { suspended: true, ..pending });
+        assert_eq!(off.to(&settings).unwrap(), [suspended]);
     }
 }

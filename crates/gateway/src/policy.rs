@@ -107,6 +107,7 @@ fn policy_of(map: &ClusterMap) -> Policy {
 
 /// A revocation also forgets those whose tokens had expired by `past`.
 fn apply(change: Change, map: &mut ClusterMap, past: u64) -> Result<(), Error> {
+    validate::tenant_of(&change)?;
     match change {
         Change::Revoke(entry) => {
             if entry.token_id.is_empty() == entry.subject.is_empty() {

@@ -1,12 +1,27 @@
 //! The limits on what a request may say (O-5 to O-8).
 
+use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::limits::{
     MAX_MARK_BYTES, MAX_METADATA_BYTES, MAX_NAME_BYTES, MAX_OBJECT_BYTES, MAX_TAG_BYTES,
     is_bucket_name,
 };
+use keelhaul_model::object::Quota;
 use keelhaul_model::object::{Metadata, Tag};
 use keelhaul_model::{Error, ErrorKind};
 use prost::Message;
+
+/// A rule for a tenant that only looks like another would bind nobody. One that is there may be lifted.
+pub(crate) fn tenant_of(change: &Change) -> Result<(), Error> {
+    let tenant = match change {
+        Change::Limit(it) if it.connections.or(it.streams).or(it.memory_bytes).is_some() => {
+            &it.tenant
+        }
+        Change::Quota(it) if it.quota.unwrap_or_default() != Quota::default() => &it.tenant,
+        Change::Expire(it) if it.after_ms > 0 => &it.tenant,
+        _ => return Ok(()),
+    };
+    keelhaul_node::spelling::check("the tenant", tenant).map_err(invalid)
+}
 
 pub(crate) fn bucket_name(name: &str) -> Result<(), Error> {
     if is_bucket_name(name) {

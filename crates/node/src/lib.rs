@@ -17,6 +17,7 @@ pub mod pki;
 pub mod process;
 pub mod reload;
 mod role;
+pub mod spelling;
 pub mod token;
 
 pub use config::{CatalogConfig, Config, ConfigPath};

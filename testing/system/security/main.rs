@@ -13,6 +13,7 @@ mod restore;
 mod revoking;
 mod rotation;
 mod settings;
+mod spelling;
 mod tokens;
 
 /// How many passes the keepers have made of a job.

@@ -20,17 +20,12 @@ pub(super) fn skeleton(name: &str) -> String {
 pub(super) fn check_folder(folder: &Path) -> anyhow::Result<()> {
     keelhaul_model::path::check(folder).map_err(anyhow::Error::msg)?;
     for part in folder.iter().map(|it| it.to_string_lossy()) {
-        let is_hidden =
-            |c: char| c.is_control() || matches!(c, '\u{200b}'..='\u{200f}' | '\u{feff}');
         ensure!(
             !part.trim_end().ends_with([',', ';', ':']) && !part.contains(['{', '*']),
             "{folder:?} seems to name several folders: give `disks` a list, as in [\"/a\", \"/b\"], \
              or a range, as in \"/d{{0..3}}\""
         );
-        ensure!(
-            part.trim() == part && !part.contains(is_hidden),
-            "{folder:?} has a stray space, or a character that cannot be seen"
-        );
+        keelhaul_node::spelling::check("the folder", &part).map_err(anyhow::Error::msg)?;
     }
     Ok(())
 }

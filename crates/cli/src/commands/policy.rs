@@ -236,5 +236,11 @@ fn show(policy: &Policy) -> anyhow::Result<()> {
         let left = humantime::format_duration(Duration::from_secs(left));
         output::line(format!("awaited  {}, in maintenance for {left} more", nodes.join(", ")))?;
     }
+    let tenants = (policy.tenant_limits.iter().map(|it| &it.tenant))
+        .chain(policy.quotas.iter().map(|it| &it.tenant))
+        .chain(policy.expiry_rules.iter().map(|it| &it.tenant));
+    for slip in tenants.filter_map(|it| keelhaul_node::spelling::check("the tenant", it).err()) {
+        note!("keelhaul: {slip}");
+    }
     Ok(())
 }

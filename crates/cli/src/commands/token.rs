@@ -6,6 +6,7 @@ use crate::remote::output;
 use anyhow::{Context, ensure};
 use keelhaul_model::cluster::Revocation;
 use keelhaul_model::units::Time;
+use keelhaul_node::spelling;
 use keelhaul_node::token::{Claims, Grant, Signer};
 
 #[derive(clap::Args)]
@@ -31,7 +32,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: Args) -> anyhow::Result<()> {
-    check_names(&args.tenant, &args.subject)?;
+    spelling::check("the tenant", &args.tenant).map_err(anyhow::Error::msg)?;
+    spelling::check("the subject", &args.subject).map_err(anyhow::Error::msg)?;
     let key = if args.dir.is_dir() { args.dir.join("token.key") } else { args.dir };
     let claims = Claims {
         grants: args.grant,
@@ -42,22 +44,10 @@ pub(crate) fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// A name that has come from a file with its line's end would look right, and match nothing.
-fn check_names(tenant: &str, subject: &str) -> anyhow::Result<()> {
-    for name in [tenant, subject] {
-        ensure!(bare(name) == name, "{name:?} begins or ends with a space, or the like");
-    }
-    Ok(())
-}
-
-fn bare(word: &str) -> &str {
-    word.trim_matches(|c: char| c.is_whitespace() || matches!(c, '\u{200b}' | '\u{feff}'))
-}
-
 /// A bare id does not say when its token expires, so that revocation is kept for good.
 pub(super) fn revocation_of(word: String) -> anyhow::Result<Revocation> {
     let word = if word == "-" { std::io::read_to_string(std::io::stdin())? } else { word };
-    let word = bare(&word);
+    let word = &spelling::as_it_looks(&word);
     if !word.contains('.') {
         ensure!(!word.is_empty(), "there is no token");
         ensure!(!word.starts_with("eyJ"), "that is only a part of a token");
@@ -71,7 +61,8 @@ pub(super) fn revocation_of(word: String) -> anyhow::Result<Revocation> {
 
 /// The same for the subject as it looks, if it has a stray space or the like. A token may have either spelling.
 pub(super) fn as_it_looks(entry: &Revocation) -> Option<Revocation> {
-    let (tenant, subject) = (bare(&entry.tenant).into(), bare(&entry.subject).into());
+    let (tenant, subject) =
+        (spelling::as_it_looks(&entry.tenant), spelling::as_it_looks(&entry.subject));
     Some(Revocation { tenant, subject, ..entry.clone() })
         .filter(|it| it.token_id.is_empty() && it != entry)
 }

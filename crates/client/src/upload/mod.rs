@@ -285,8 +285,12 @@ impl<S: Source> Body<S> {
     /// It then has a new timeout, as it does once more when the source has something.
     async fn outlast(&mut self, operation: &mut Operation, error: Error) -> Result<()> {
         use ErrorKind::{Busy, Draining, OutcomeUnknown, TimedOut, Unavailable};
-        let may_pass = matches!(error.cause_kind(), Busy | Draining | OutcomeUnknown | TimedOut | Unavailable);
-        if !self.rests || !may_pass || operation.retry.deadline().is_some_and(|it| it <= Instant::now()) {
+        let may_pass =
+            matches!(error.cause_kind(), Busy | Draining | OutcomeUnknown | TimedOut | Unavailable);
+        if !self.rests
+            || !may_pass
+            || operation.retry.deadline().is_some_and(|it| it <= Instant::now())
+        {
             return Err(error);
         }
         // Boxed, so that the many uploads that never fail do not carry room for it.
