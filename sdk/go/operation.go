@@ -87,12 +87,16 @@ func (o *operation) open(opening mux.Opening) error {
 	if o.failures > 0 {
 		avoid = avoidance{o.gateway, o.lacking}
 	}
+	isUndated := o.key != nil && len(o.key.Id) == 0
 	conn, err := o.enqueue(opening, avoid)
 	for since := time.Now(); err == nil && !o.stream.AwaitSlot(min(answerTime, time.Until(o.clock.Limit()))); {
 		// A transfer only waits its turn while those that have the slots are moving.
 		if !opening.Small && o.client.pool.any(func(state mux.State) bool { return state.MovedAt.After(since) }) {
 			o.clock.Excuse(since)
 			since = time.Now()
+		}
+		if isUndated {
+			o.redate()
 		}
 		isLate := !time.Now().Before(o.clock.Limit())
 		if (isLate || o.client.pool.hasRoomBeside(conn, avoid, opening.Small)) && o.stream.Withdraw() {
@@ -106,6 +110,15 @@ func (o *operation) open(opening mux.Opening) error {
 		o.clock.Allow(time.Since(o.opened))
 	}
 	return err
+}
+
+// redate gives the present date to a key that has never left, since a wait for a slot may be longer than a key lasts.
+func (o *operation) redate() {
+	earlier := o.key.IssuedMs
+	o.key.IssuedMs = uint64(o.client.pool.now().UnixMilli())
+	if !o.stream.Reword(encode(o.request)) {
+		o.key.IssuedMs = earlier
+	}
 }
 
 // enqueue makes the attempt's stream, in the best connection.

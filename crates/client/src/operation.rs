@@ -155,7 +155,7 @@ impl Operation {
         opening.is_small &= self.retry.waits_until.is_none();
         // Keys and observers go by real time, and limits by the runtime's, which can be paused.
         let (started, since) = (Instant::now(), tokio::time::Instant::now());
-        let frame = self.first_frame(request, &opening, started).map_err(|it| self.give_up(it))?;
+        let frame = self.first_frame(request, &opening).map_err(|it| self.give_up(it))?;
         let route = Route {
             subchannel: self.client.subchannel,
             avoid: self.avoid.as_deref(),
@@ -176,7 +176,7 @@ impl Operation {
                         retry.leave_out(so_far());
                         retry.limit()
                     };
-                    let frame_limit = limit.clone();
+                    let (frame, frame_limit) = (frame.clone(), limit.clone());
                     let open = move |link: &Link| frame.on(link, frame_limit());
                     // Boxed, so that the many streams that never wait do not carry room for waiting.
                     let opened = Box::pin(pool.open(route, open, limit)).await;
@@ -204,7 +204,7 @@ impl Operation {
             stream.set_repeatable(Repeatable::Download);
         }
         self.place = stream.place();
-        let key = self.key_for(&link, started);
+        let key = self.key().cloned().or_else(|| frame.dated.lock().take());
         let outstanding = opening.is_small.then(|| self.client.pool().begin_small(&link));
         let mut exchange = Exchange::new(stream, &link, outstanding);
         if let Some(observer) = self.client.observer.clone() {
@@ -228,8 +228,7 @@ impl Operation {
         &mut self,
         request: impl Fn(Option<IdempotencyKey>) -> request::Operation,
         opening: &Opening,
-        started: Instant,
-    ) -> Result<Box<FirstFrame>, Fault> {
+    ) -> Result<Arc<FirstFrame>, Fault> {
         if self.retry.limit() <= tokio::time::Instant::now() {
             return Err(Error::new(ErrorKind::TimedOut, "before the request was sent").into());
         }
@@ -252,9 +251,10 @@ impl Operation {
             let reason = "the name, key or metadata is too long";
             return Err(Fault::Impossible(Error::new(ErrorKind::Invalid, reason)));
         }
-        Ok(Box::new(FirstFrame {
+        Ok(Arc::new(FirstFrame {
             request: request.into(),
-            undated: if let Effect::Undated(id) = self.effect { Some((id, started)) } else { None },
+            undated: if let Effect::Undated(id) = self.effect { Some(id) } else { None },
+            dated: Mutex::default(),
             timeout: self.retry.timeout(),
             body: opening.body.clone(),
             end: opening.end.clone(),
@@ -262,14 +262,6 @@ impl Operation {
             expects_body: opening.expects_body,
             read_ahead: self.client.read_ahead,
         }))
-    }
-
-    fn key_for(&self, link: &Link, now: Instant) -> Option<Key> {
-        match &self.effect {
-            Effect::Read | Effect::Change => None,
-            Effect::Undated(id) => Some(link.make_key(*id, now)),
-            Effect::Write(key) => Some(key.clone()),
-        }
     }
 
     /// Waits for something that the gateway owes us, for as long as the operation may. The time does
@@ -409,8 +401,11 @@ impl Operation {
 /// An attempt's OPEN, but for what depends on its connection and on when it leaves.
 struct FirstFrame {
     request: Mutex<Request>,
-    /// The id of a key that is yet to be made, and the time that it is to have by its gateway's clock.
-    undated: Option<([u8; 16], Instant)>,
+    /// The id of a key that is yet to be made. It is dated as the frame leaves, since a wait for a slot
+    /// may be longer than a key lasts.
+    undated: Option<[u8; 16]>,
+    /// That key, once it has been made.
+    dated: Mutex<Option<Key>>,
     timeout: Duration,
     body: Vec<Block>,
     end: Option<Bytes>,
@@ -423,10 +418,8 @@ struct FirstFrame {
 impl FirstFrame {
     fn on(&self, link: &Link, limit: tokio::time::Instant) -> Open {
         let mut request = self.request.lock();
-        if let (Some((id, at)), Some(key)) =
-            (self.undated, request.operation.as_mut().and_then(key_of))
-        {
-            *key = link.make_key(id, at).to_wire();
+        if let (Some(id), Some(key)) = (self.undated, request.operation.as_mut().and_then(key_of)) {
+            *key = self.dated.lock().insert(link.make_key(id, Instant::now())).to_wire();
         }
         // While a body is still to be sent, its progress restarts the clock (O-75).
         let time_left = limit.saturating_duration_since(tokio::time::Instant::now());

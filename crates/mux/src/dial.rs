@@ -141,16 +141,21 @@ impl Connection {
     /// Opens a stream, waiting behind earlier callers for a slot. If it fails or is cancelled,
     /// nothing has been sent.
     pub async fn open(&self, open: Open) -> Result<ClientStream, Error> {
-        self.open_in(open, false).await
+        self.open_with(|| open, false).await
     }
 
     /// Like [`open`](Self::open), for a request that is expected to end soon. If the server has no
     /// ordinary slot for it, it takes one of those that are reserved for such requests (T-19).
     pub async fn open_small(&self, open: Open) -> Result<ClientStream, Error> {
-        self.open_in(open, true).await
+        self.open_with(|| open, true).await
     }
 
-    async fn open_in(&self, open: Open, is_small: bool) -> Result<ClientStream, Error> {
+    /// Either of those, for a request that is made only once it can leave.
+    pub async fn open_with(
+        &self,
+        open: impl FnOnce() -> Open,
+        is_small: bool,
+    ) -> Result<ClientStream, Error> {
         let Handle { shared, signals, .. } = &*self.0;
         let ((slot, is_reserved), _caller) = match signals.slots.try_acquire() {
             Ok(slot) => ((Ok(slot), false), None),
@@ -174,6 +179,7 @@ impl Connection {
         };
         let charge = shared.account.budget().wait_for(Purpose::Essential, STREAM_BYTES).await;
         slot.forget();
+        let open = open();
         let id = shared.with(|state| state.open(open, is_reserved, charge))?;
         Ok(ClientStream::new(shared.clone(), id))
     }

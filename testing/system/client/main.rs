@@ -31,6 +31,7 @@ mod recovery;
 mod resting_uploads;
 mod s3_front;
 mod shell;
+mod slot_waits;
 mod store;
 mod sync;
 mod timeout;

@@ -96,7 +96,9 @@ impl Router {
             deadline,
             proof: Default::default(),
         });
-        retry.halfway = self.context.halfway().filter(|it| *it < deadline);
+        let halfway = self.context.halfway();
+        retry.halfway = halfway.filter(|it| *it < deadline);
+        retry.waiting_room = halfway.map(|_| self.maps.waiting_room.clone());
         retry.slow_deadline = self.context.deadline.map(|_| self.slow_deadline());
         retry
     }

@@ -18,7 +18,7 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{Epoch, ShardId};
 use parking_lot::RwLock;
 use prost::Message;
-use tokio::sync::{Mutex, watch};
+use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::Instant;
 
 use self::delta::Delta;
@@ -58,6 +58,10 @@ impl Default for Options {
     }
 }
 
+/// How many of its clients' calls a process keeps waiting for shards that are down. They go on as soon as
+/// there is a leader, and the rest after their clients' next pause.
+const WAITING_CALLS: usize = 8;
+
 /// What says which map is in force.
 #[derive(Clone, Copy, PartialEq, Message)]
 struct Head {
@@ -77,6 +81,7 @@ pub(crate) struct Maps {
     pub(crate) met_revocation: AtomicU64,
     /// Of all the callers that find a move stranded, one finishes it.
     pub(crate) handing_over: Mutex<()>,
+    pub(crate) waiting_room: Arc<Semaphore>,
     routes: RwLock<Option<Arc<Routes>>>,
     /// Its epoch is 0 until a map has been read.
     latest: watch::Sender<Arc<ClusterMap>>,
@@ -95,6 +100,7 @@ impl Maps {
             root,
             met_revocation,
             handing_over,
+            waiting_room: Arc::new(Semaphore::new(WAITING_CALLS)),
             routes,
             latest,
             fetching,

@@ -142,9 +142,11 @@ impl Shard {
     }
 
     /// This process may be alone in having no way to the leader. It then leaves its client half of the
-    /// time, in which to try another (O-75).
+    /// time, in which to try another (O-75). And only a few calls wait here for a shard that is down, since each
+    /// keeps a slot that its client needs for other shards' names.
     async fn pause(&self, fault: Fault, retry: &mut Retry) -> Result<()> {
-        if retry.halfway.is_some_and(|it| Instant::now() >= it) && !self.0.reaches_leader() {
+        let is_late = retry.halfway.is_some_and(|it| Instant::now() >= it);
+        if is_late && !self.0.reaches_leader() || self.0.is_down() && !retry.takes_a_seat() {
             return Err(retry.failure(Error::Unavailable(fault.to_string())));
         }
         retry.pause(fault).await

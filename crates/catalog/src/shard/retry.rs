@@ -1,8 +1,10 @@
 //! One call's deadline, its pauses between attempts, and whether its outcome is in doubt.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_queue::Tenant;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use crate::timers::{ROUND_TRIP, SUSPECT_AFTER};
@@ -15,6 +17,9 @@ pub(crate) struct Retry {
     pub(crate) slow_deadline: Option<Instant>,
     /// When half of the time has gone for which the call's client would wait, if that is sooner.
     pub(crate) halfway: Option<Instant>,
+    /// If the call is a client's: where it may wait for a shard that is down.
+    pub(crate) waiting_room: Option<Arc<Semaphore>>,
+    seat: Option<OwnedSemaphorePermit>,
     tenant: Tenant,
     pause: Duration,
     /// Some command of this call may have been applied, or may yet be.
@@ -29,7 +34,16 @@ impl Retry {
     /// For another call with the same tenant and deadline.
     pub(crate) fn new(AttemptContext { tenant, deadline, .. }: AttemptContext) -> Self {
         let pause = 2 * ROUND_TRIP;
-        Self { deadline, slow_deadline: None, halfway: None, tenant, pause, in_doubt: false }
+        Self {
+            deadline,
+            slow_deadline: None,
+            halfway: None,
+            waiting_room: None,
+            seat: None,
+            tenant,
+            pause,
+            in_doubt: false,
+        }
     }
 
     pub(crate) fn attempt(&self) -> AttemptContext {
@@ -39,6 +53,15 @@ impl Retry {
     /// Whether the call has too little time left to be sure of another attempt.
     pub(crate) fn is_spent(&self) -> bool {
         Instant::now() + SUSPECT_AFTER >= self.deadline
+    }
+
+    /// Whether the call may go on waiting for a shard that is down.
+    pub(crate) fn takes_a_seat(&mut self) -> bool {
+        let Some(room) = self.waiting_room.as_ref().filter(|_| self.seat.is_none()) else {
+            return true;
+        };
+        self.seat = room.clone().try_acquire_owned().ok();
+        self.seat.is_some()
     }
 
     /// Pauses before another attempt, or gives up for `reason`.

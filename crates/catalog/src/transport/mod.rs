@@ -72,6 +72,9 @@ pub trait ShardClient: Send + Sync + 'static {
     /// Whether the shard's leader has been answering this process.
     fn reaches_leader(&self) -> bool;
 
+    /// Whether this process has found no way to a leader for longer than an election takes.
+    fn is_down(&self) -> bool;
+
     /// Shows the shard the latest mark that it has given this process, unless a request has done so since
     /// the last call. It does not wait for an answer.
     fn remind(&self) {}

@@ -81,13 +81,10 @@ impl Link {
 
     pub(super) async fn open(
         &self,
-        open: Open,
+        open: impl FnOnce() -> Open,
         is_small: bool,
     ) -> Result<ClientStream, keelhaul_mux::Error> {
-        match is_small {
-            true => self.connection.open_small(open).await,
-            false => self.connection.open(open).await,
-        }
+        self.connection.open_with(open, is_small).await
     }
 
     /// A key that is dated by what the gateway's clock shows at `now`, or a little less.

@@ -226,7 +226,7 @@ impl Pool {
         open: impl FnOnce(&Link) -> Open,
     ) -> Option<(ClientStream, Arc<Link>)> {
         let link = self.best_link(route)?;
-        let stream = link.open(open(&link), route.is_small).now_or_never()?.ok()?;
+        let stream = link.open(|| open(&link), route.is_small).now_or_never()?.ok()?;
         Some((stream, link))
     }
 
@@ -343,14 +343,14 @@ impl Pool {
             let behind = if waits_apart { 0 } else { queue.waiting.load(Relaxed) - 1 };
             let behind = u16::try_from(behind / self.size()).unwrap_or(u16::MAX);
             for (link, delay) in self.links_for(route) {
-                let open = open(&link);
+                let open = &open;
                 opens.push(async move {
                     if !delay.is_zero() {
                         sleep_until(began + delay).await;
                     }
                     let opened = {
                         let _others = link.connection.expect(behind);
-                        link.open(open, route.is_small).await
+                        link.open(|| open(&link), route.is_small).await
                     };
                     (opened, link)
                 });

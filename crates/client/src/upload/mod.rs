@@ -144,13 +144,7 @@ impl Client {
                 }
                 Err(stop) => stop.into_fault(),
             };
-            // If the commit was begun, ask what became of it before sending anything again (O-78).
-            let may_have_begun = exchange.has_ended_write()
-                && !matches!(fault.kind(), ErrorKind::Busy | ErrorKind::Draining)
-                && body.checkpoint != Checkpoint::Useless;
-            if may_have_begun || options.live || fault.kind() == ErrorKind::Superseded {
-                body.checkpoint = Checkpoint::Expected;
-            }
+            body.note_failure(&exchange, &fault);
             if let Err(error) = operation.recover(exchange, fault).await {
                 body.outlast(&mut operation, error).await?;
             }
@@ -278,6 +272,16 @@ impl<S: Source> Body<S> {
             checkpoint: if resume { Checkpoint::Expected } else { Checkpoint::NotHeardOf },
             gone: 0,
             rests: false,
+        }
+    }
+
+    /// If the commit was begun, the next attempt asks what became of it before it sends anything again (O-78).
+    fn note_failure(&mut self, exchange: &Exchange, fault: &Fault) {
+        let may_have_begun = exchange.has_ended_write()
+            && !matches!(fault.kind(), ErrorKind::Busy | ErrorKind::Draining)
+            && self.checkpoint != Checkpoint::Useless;
+        if may_have_begun || self.live != 0 || fault.kind() == ErrorKind::Superseded {
+            self.checkpoint = Checkpoint::Expected;
         }
     }
 

@@ -155,6 +155,17 @@ func (s *Stream) isUnopened() bool {
 	return s.id == 0 && !s.ended
 }
 
+// Reword replaces the request if the stream is still waiting for a slot, and reports whether it was.
+func (s *Stream) Reword(request []byte) bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	if s.id != 0 || s.ended {
+		return false
+	}
+	s.request = request
+	return true
+}
+
 // Withdraw ends the stream if it is still waiting for a slot, and reports whether it was.
 func (s *Stream) Withdraw() bool {
 	s.conn.mu.Lock()

@@ -31,6 +31,8 @@ pub(super) struct Members {
     hello: Bytes,
     pub(super) all: Vec<Member>,
     route: watch::Sender<Option<Route>>,
+    /// When a request first found no route, unless there has been one since.
+    sought_since: Mutex<Option<Instant>>,
     pub(super) memory: Memory,
 }
 
@@ -92,7 +94,8 @@ impl Members {
             addresses.iter().map(member).collect(),
             Hello { shard, is_client: true, brings_notes: false }.encode_to_vec(),
         );
-        Arc::new(Self { dialer, hello: hello.into(), all, route: watch::Sender::default(), memory })
+        let (route, sought_since) = Default::default();
+        Arc::new(Self { dialer, hello: hello.into(), all, route, sought_since, memory })
     }
 
     /// How many members the shard has, by the word of one. The list of addresses may have others.
@@ -104,9 +107,15 @@ impl Members {
         self.route.borrow().is_some_and(|route| !route.is_relay)
     }
 
-    /// The best member to ask, as soon as there is one.
+    /// Whether there has been no member to ask for longer than an election takes.
+    pub(super) fn is_down(&self) -> bool {
+        let is_long = self.sought_since.lock().is_some_and(|it| it.elapsed() >= SILENT_AFTER);
+        is_long && self.route.borrow().is_none()
+    }
+
+    /// The best member to ask, as soon as there is one. It does not wait for a shard that is down.
     pub(super) async fn route(self: &Arc<Self>) -> Result<Route, Fault> {
-        let (mut routes, give_up) = (self.route.subscribe(), Instant::now() + SILENT_AFTER);
+        let mut routes = self.route.subscribe();
         loop {
             let route = *routes.borrow_and_update();
             if route.is_none_or(|route| route.is_relay) {
@@ -114,7 +123,9 @@ impl Members {
             }
             match route {
                 Some(route) => return Ok(route),
-                None if Instant::now() >= give_up => {
+                None if self.sought_since.lock().get_or_insert_with(Instant::now).elapsed()
+                    >= SILENT_AFTER =>
+                {
                     return Err(self.unavailable("a shard has no leader that answers"));
                 }
                 None => drop(timeout(POLL, routes.changed()).await),
@@ -260,7 +271,11 @@ impl Members {
         drop(known);
         self.route.send_if_modified(|route| {
             let best = self.choose();
-            std::mem::replace(route, best) != best
+            let has_changed = std::mem::replace(route, best) != best;
+            if has_changed {
+                *self.sought_since.lock() = None;
+            }
+            has_changed
         });
     }
 

@@ -169,6 +169,10 @@ impl ShardClient for Root {
         self.0.read().reaches_leader()
     }
 
+    fn is_down(&self) -> bool {
+        self.0.read().is_down()
+    }
+
     fn remind(&self) {
         self.0.read().remind();
     }
@@ -355,6 +359,10 @@ impl ShardClient for Shard {
 
     fn reaches_leader(&self) -> bool {
         self.members.reaches_leader()
+    }
+
+    fn is_down(&self) -> bool {
+        self.members.is_down()
     }
 
     fn remind(&self) {

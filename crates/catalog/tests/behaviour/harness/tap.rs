@@ -216,6 +216,10 @@ impl ShardClient for Tapped<dyn ShardClient> {
         self.inner.reaches_leader()
     }
 
+    fn is_down(&self) -> bool {
+        self.inner.is_down()
+    }
+
     fn remind(&self) {
         self.inner.remind();
     }
