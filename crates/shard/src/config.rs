@@ -14,8 +14,8 @@ use crate::member::{MemberId, Settings};
 /// Of the log's entries and state, and of what the store holds beside the catalog's records.
 ///
 /// A folder of an earlier format gets the new number when it is opened. Format 1 has no history, the
-/// program of 2 cannot read the catalog's newer records, and 3 has no neighbours.
-const FORMAT: u32 = 4;
+/// programs of 2 and 4 cannot read the catalog's newer records, and 3 has no neighbours.
+const FORMAT: u32 = 5;
 
 /// A shard of so many members can grow.
 pub(crate) const FOUNDERS: usize = 3;

@@ -10,7 +10,7 @@ use rustls::{ClientConfig, ServerConfig};
 
 /// The number of the protocol between nodes. Raise it whenever a message or a record between them
 /// changes so that an older program would misread it, or take a missing field for a value.
-pub const NODE_PROTOCOL: u32 = 5;
+pub const NODE_PROTOCOL: u32 = 6;
 
 /// Who may talk to whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -55,7 +55,7 @@ async fn every_role_refuses_a_node_of_another_version_or_generation_and_says_why
         for other in [&later[..], &Dialect::Node(7).name()] {
             let said =
                 dial(&cluster, caller, &[other, clients], name).await.unwrap_err().to_string();
-            assert!(said.contains("it speaks only keelhaul-node/5, generation 0"), "{said}");
+            assert!(said.contains("it speaks only keelhaul-node/6, generation 0"), "{said}");
         }
     }
     let recovery = [&Dialect::Recovery.name()[..], clients];

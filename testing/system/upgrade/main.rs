@@ -113,7 +113,7 @@ fn an_old_bucket_can_keep_versions_and_have_a_delete_undone() {
 
 #[test]
 fn the_folder_of_a_single_server_opens_whole() {
-    for name in ["ef32bf44-single", "195dfb0a-single", "3cb3b402-single", "fff2ca70-single"] {
+    for name in ["ef32bf44-single", "195dfb0a-single", "3cb3b402-single", "fff2ca70-single", "5bd4df9f-single"] {
         upgrade(name, |cluster, told, runtime| {
             cluster.start_server(&[]);
             runtime.block_on(told.check_reads(cluster));
@@ -188,6 +188,37 @@ fn p3_retentions_of_the_fourth_format_hold_and_their_writes_are_replayed() {
         told.check_s3_receipts(cluster);
         assert_retained(cluster);
     });
+}
+
+#[test]
+fn a_cluster_of_the_last_release_of_the_fourth_format_opens_whole() {
+    opens_whole("5bd4df9f-healthy", |_, _, _| {});
+}
+
+/// It takes over from its place, or it would replace the name that someone else has written.
+fn assert_mirror_goes_on(cluster: &Cluster) {
+    let shown = cluster.run(&["bucket", "show", "kh://copies"]);
+    assert!(shown.contains("kh://media/ to kh://copies/"), "{shown}");
+    cluster.run(&["cp", "kh://media/early/1", "kh://copies/early/2"]);
+    let mut mirror = cluster.command();
+    mirror.args(["mirror", "kh://media", "kh://copies", "--once", "--dest-config"]);
+    let said = String::from_utf8(mirror.arg(cluster.client_config()).output().unwrap().stderr).unwrap();
+    assert!(said.contains("someone else has written"), "{said}");
+}
+
+#[test]
+fn o_111_places_and_quotas_of_the_fourth_format_hold() {
+    opens_whole("5bd4df9f-mirrored", |cluster, told, _| {
+        told.check_s3_receipts(cluster);
+        assert_retained(cluster);
+        assert_mirror_goes_on(cluster);
+        assert!(cluster.run(&["admin", "policy"]).contains("studio"));
+    });
+}
+
+#[test]
+fn a_backup_with_a_mirrors_place_among_its_settings_restores_whole() {
+    restores_whole("5bd4df9f-mirrored");
 }
 
 #[test]

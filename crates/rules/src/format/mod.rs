@@ -25,8 +25,9 @@ use crate::{Error, Result};
 /// A record of an earlier format means what it did, and is left as it is. But the rules of format 1 would
 /// change names without counting or indexing them, and knew of no kept versions. Those of format 2 would
 /// ignore a write's retention, and an upload's retention and condition. Those of format 3 would overlook
-/// some of a name's live uploads.
-const FORMAT: u8 = 4;
+/// some of a name's live uploads. Those of format 4 would drop a version's other id and its predecessor's date, and
+/// leave a deleted bucket's places behind.
+const FORMAT: u8 = 5;
 
 pub fn encode(message: &impl Message) -> Bytes {
     let mut bytes = Vec::with_capacity(1 + message.encoded_len());
@@ -71,6 +72,6 @@ mod tests {
         let mut stored = encode(&Counter { value: 7 }).to_vec();
         stored[0] = FORMAT + 1;
         let error = decode::<Counter>(&stored.into()).unwrap_err().to_string();
-        assert!(error.contains("format 5, which is newer"), "{error}");
+        assert!(error.contains("format 6, which is newer"), "{error}");
     }
 }

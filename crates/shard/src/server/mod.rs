@@ -269,11 +269,11 @@ mod tests {
 
     #[test]
     fn a_data_folder_of_the_earlier_format_opens_and_gets_the_new_number() {
-        for earlier in ["format 1", "format 2", "format 3"] {
+        for earlier in ["format 1", "format 2", "format 3", "format 4"] {
             let folder = tempfile::tempdir().unwrap();
             let config = alone(folder.path());
             let log = || DiskLog::open(&open_folder(&config).unwrap()).unwrap();
-            log().claim(&config.identity().replace("format 4", earlier), true).unwrap();
+            log().claim(&config.identity().replace("format 5", earlier), true).unwrap();
             open(&config).unwrap();
             assert_eq!(log().owner(), Some(config.identity()));
         }
@@ -283,8 +283,8 @@ mod tests {
     fn a_data_folder_of_a_newer_format_is_refused() {
         let folder = tempfile::tempdir().unwrap();
         let config = alone(folder.path());
-        let newer = config.identity().replace("format 4", "format 5");
+        let newer = config.identity().replace("format 5", "format 6");
         DiskLog::open(&open_folder(&config).unwrap()).unwrap().claim(&newer, true).unwrap();
-        assert!(open(&config).unwrap_err().to_string().contains("format 5"));
+        assert!(open(&config).unwrap_err().to_string().contains("format 6"));
     }
 }

@@ -16,8 +16,9 @@ use prost::Message;
 use super::error::BackupError;
 
 const MAGIC: &[u8; 16] = b"KEELHAUL CATALOG";
-/// Format 1 had no kept versions, and 2 no dates of retentions. They are read in the same way.
-const FORMAT: u32 = 3;
+/// Format 1 had no kept versions, 2 no dates of retentions, and 3 no rows of mirrors' places. They are read in
+/// the same way.
+const FORMAT: u32 = 4;
 
 /// As much as a catalog member takes in one request.
 const MAX_ROW_BYTES: u32 = 8 << 20;
@@ -70,7 +71,7 @@ impl<R: Read> Reader<R> {
         match reader.number()? {
             _ if magic != *MAGIC => Err(BackupError::Damaged),
             1 | 2 => Ok(reader),
-            FORMAT => Ok(Self { rows: FORMAT, ..reader }),
+            rows @ 3..=FORMAT => Ok(Self { rows, ..reader }),
             format => Err(BackupError::NewerFormat(format)),
         }
     }
