@@ -534,6 +534,7 @@
 - [`cp -` saved a closed input as an empty object](bugs/cp-saves-a-closed-input-as-empty.md).
 - [`cp -` saved a pipe whose writer had died](bugs/cp-saves-a-pipe-whose-writer-died.md).
 - [Ctrl-C left a live upload open, and its program running](bugs/ctrl-c-leaves-a-live-upload-open.md).
+- [One dead shard held up a client's calls for all the others](bugs/dead-shard-takes-every-slot.md).
 - [An S3 request that is held up can commit after its resend has failed for certain](bugs/delayed-s3-request-commits-after-a-definite-resend.md).
 - [A delete that was reported as a definite failure took effect later](bugs/delete-reported-as-failed-takes-effect.md).
 - [A deleted name returned at a mirror's destination](bugs/deleted-name-returns-at-a-mirrors-destination.md).

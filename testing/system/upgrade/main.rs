@@ -113,7 +113,13 @@ fn an_old_bucket_can_keep_versions_and_have_a_delete_undone() {
 
 #[test]
 fn the_folder_of_a_single_server_opens_whole() {
-    for name in ["ef32bf44-single", "195dfb0a-single", "3cb3b402-single", "fff2ca70-single", "5bd4df9f-single"] {
+    for name in [
+        "ef32bf44-single",
+        "195dfb0a-single",
+        "3cb3b402-single",
+        "fff2ca70-single",
+        "5bd4df9f-single",
+    ] {
         upgrade(name, |cluster, told, runtime| {
             cluster.start_server(&[]);
             runtime.block_on(told.check_reads(cluster));
@@ -202,7 +208,8 @@ fn assert_mirror_goes_on(cluster: &Cluster) {
     cluster.run(&["cp", "kh://media/early/1", "kh://copies/early/2"]);
     let mut mirror = cluster.command();
     mirror.args(["mirror", "kh://media", "kh://copies", "--once", "--dest-config"]);
-    let said = String::from_utf8(mirror.arg(cluster.client_config()).output().unwrap().stderr).unwrap();
+    let said =
+        String::from_utf8(mirror.arg(cluster.client_config()).output().unwrap().stderr).unwrap();
     assert!(said.contains("someone else has written"), "{said}");
 }
 
