@@ -200,6 +200,7 @@
 - [What we inherit from fsspec, `object_store`, the Go CDK and `s3s` was listed and tried](inherited-behaviour.md). Their defaults dropped conditions and skipped XML.
 - [Known issues that no design can remove became limits](limits-of-any-design.md). In each, two runs look the same to every node.
 - [The load generator is cheap, and counts time from when an operation was due](load-generator.md). Its own faults would become our published figures.
+- [Every test waits in one queue, which is cargo-nextest's](one-queue-for-tests.md). One serial suite and a queue of file locks were most of the wait.
 - [Do the shorter waits hold when each node has a machine of its own?](own-cores-and-disks.md). Old and new builds in turn, on sixteen machines.
 - [Folders of earlier programs are kept packed in the tests](packed-old-folders.md). A format is only known to open if a real folder of it is opened.
 - [The code is also read against each promise](reading-against-promises.md). That found two ways to break one.

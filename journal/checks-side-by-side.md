@@ -3,7 +3,7 @@
 `.ci/run` builds and lints in one stage, runs every suite but the fault suite at once, and prints each stage's
 time. It took 30 minutes on 32 cores. The aim was 12, and it is missed.
 
-**Status:** in force.
+**Status:** the builds are as here. [One queue](one-queue-for-tests.md) has replaced the seats.
 
 ## The problem
 
