@@ -5,61 +5,52 @@
 //! been applied, and is scanned, or is turned back. It is sent again only if the storage nodes show that
 //! they still have the chunks which it would be the first to name.
 
-use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, try_join_all};
 use keelhaul_model::chunk::{Extent, Layout, UploadId};
 use keelhaul_model::cluster::ClusterMap;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::router::Router;
+use super::terms;
 use crate::Result;
-use crate::format::commands::{Action, Claim, SetAuditFence};
+use crate::format::commands::Claim;
 use crate::format::guard::{AuditFence, Guard};
+use crate::format::terms::Terms;
 use crate::map::Maps;
 use crate::map::routes::Range;
 use crate::shard::retry::Retry;
 use crate::timers::SILENT_AFTER;
-use crate::transport::Proof;
 
-/// More lets an audit begin sooner, and loads more shards at once.
-const PARALLEL_RANGES: usize = 16;
-
-/// It fails if a range has moved meanwhile. One that moves later takes its fence along.
-pub(super) async fn raise(router: &Router, map: &ClusterMap) -> Result<()> {
-    let ranges = router.maps.routes(&mut router.retry()).await?.ranges.clone();
-    let commands =
-        stream::iter(ranges).map(|range| async move { set(router, &range, map, None).await });
-    commands.buffer_unordered(PARALLEL_RANGES).try_collect().await
+/// Raises the fence of `map` in every range. It takes the place of the `lost_fences` too.
+pub(super) async fn raise(
+    router: &Router,
+    map: &ClusterMap,
+    lost_fences: Vec<AuditFence>,
+) -> Result<()> {
+    let audit_fence = Some(AuditFence { epoch: map.epoch.0, groups: groups_of(map) });
+    terms::spread(router, Terms { audit_fence, lost_fences, ..Terms::default() }, None)
+        .await
+        .map(drop)
 }
 
 /// Replaces each fence whose map the root shard has lost. No earlier epoch could take its place.
 pub(super) async fn mend(router: &Router, map: &ClusterMap) -> Result<()> {
-    let ranges = router.maps.routes(&mut router.retry()).await?.ranges.clone();
-    let checks = stream::iter(ranges).map(|range| async move {
-        let guard = range.shard.get::<Guard>(range.guard_key.clone(), &mut router.retry()).await?;
-        let later = guard.and_then(|it| it.audit_fence).filter(|it| it.epoch > map.epoch.0);
-        // A fence follows its map, so only a map that is read after it can show that this is lost.
-        match later {
-            Some(fence) if fence.epoch > router.maps.refresh().await?.epoch.0 => {
-                set(router, &range, map, Some(fence)).await
-            }
-            _ => Ok(()),
-        }
-    });
-    checks.buffer_unordered(PARALLEL_RANGES).try_collect().await
-}
-
-async fn set(
-    router: &Router,
-    range: &Range,
-    map: &ClusterMap,
-    lost: Option<AuditFence>,
-) -> Result<()> {
-    let fence = AuditFence { epoch: map.epoch.0, groups: groups_of(map) };
-    let set = Action::SetAuditFence(SetAuditFence { fence, lost });
-    // The audit is needed most while storage nodes are down.
-    router.execute_in(&range.with(Proof::None), set).await?.is_done().map(drop)
+    let routes = router.maps.routes(&mut router.retry()).await?;
+    let read = async |range: &Range| {
+        range.shard.get::<Guard>(range.guard_key.clone(), &mut router.retry()).await
+    };
+    let guards =
+        try_join_all(Vec::from_iter(routes.ranges.iter().map(|range| read(range)))).await?;
+    let mut lost = Vec::from_iter(guards.into_iter().filter_map(|guard| guard?.audit_fence));
+    lost.dedup();
+    if lost.iter().all(|fence| fence.epoch <= map.epoch.0) {
+        return Ok(());
+    }
+    // A fence follows its map, so only a map that is read after it can show that this is lost.
+    let latest = router.maps.refresh().await?.epoch.max(map.epoch);
+    lost.retain(|fence| fence.epoch > latest.0);
+    if lost.is_empty() { Ok(()) } else { raise(router, map, lost).await }
 }
 
 fn groups_of(map: &ClusterMap) -> u64 {

@@ -3,7 +3,6 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join_all};
 use keelhaul_model::object::{BucketInfo, BucketPage, BucketSettings, List};
 use keelhaul_model::{BucketId, Stamp};
 use parking_lot::RwLock;
@@ -13,11 +12,13 @@ use super::history::History;
 use super::list::Merge;
 use super::refusals::{self, Age, Found};
 use super::router::{Bounds, Destination, Router};
+use super::terms;
 use crate::format::clock::Clock;
 use crate::format::commands::{Action, BeginBucketDelete, BucketRequest, DecideBucketDelete};
 use crate::format::keys::{self, NamePosition, Space};
 use crate::format::records::{Bucket, DELETE_BUCKET};
 use crate::format::replies::Reply;
+use crate::format::terms::BucketTerms;
 use crate::shard::retry::Retry;
 use crate::timers::SUSPECT_AFTER;
 use crate::transport::{Proof, Query};
@@ -148,7 +149,7 @@ impl Buckets<'_> {
             // A key that has just been refused must work as soon as the caller hears of the bucket.
             let is_ready = record.refused_ms.is_none_or(|it| refusals::is_past(Stamp(it), clock));
             if is_ready || Instant::now() + 3 * SUSPECT_AFTER >= retry.deadline {
-                self.reopen_everywhere(record).await;
+                self.reopen(record).await;
                 break;
             }
             sleep(SUSPECT_AFTER).await;
@@ -348,7 +349,14 @@ impl Buckets<'_> {
         let record = record.map_err(|error| retry.failure(error))?;
         let helped = match record.deleter {
             Some(_) => self.finish_delete(&Bytes::copy_from_slice(&known.name), record).await,
-            None => self.in_range(position.as_bytes(), Action::ReopenBucket(record)).await,
+            None => {
+                let (place, open) =
+                    (Destination::At(position.as_bytes()), BucketTerms::from(record));
+                self.router
+                    .execute(place, Action::Adopt(open.into()), &mut self.router.retry())
+                    .await
+                    .map(drop)
+            }
         };
         // Doubts about this work are not doubts about the caller's write.
         helped.map_err(|error| {
@@ -386,59 +394,27 @@ impl Buckets<'_> {
 
     /// Decides the delete that marked `marked`. Any number of processes may do so at once.
     pub(super) async fn finish_delete(self, name: &Bytes, marked: Bucket) -> Result<()> {
-        self.close_everywhere(marked).await?;
+        self.spread(marked.into()).await?;
         let was_empty = self.is_empty(marked.id).await?;
         let decide = DecideBucketDelete { name: name.clone(), marked, was_empty };
         let (decide, retry) = (Action::DecideBucketDelete(decide), &mut self.router.retry());
         if let Reply::Bucket(record) = self.router.execute(Destination::Root, decide, retry).await?
         {
-            self.reopen_everywhere(record).await;
+            self.reopen(record).await;
         }
         Ok(())
     }
 
-    async fn close_everywhere(self, marked: Bucket) -> Result<()> {
-        let replies = self.everywhere(Action::CloseBucket(marked)).await?;
-        replies.iter().try_for_each(|reply| reply.is_done().map(drop))
-    }
-
-    /// Has every range run `action`, and gives their replies.
-    pub(super) async fn everywhere(self, action: Action) -> Result<Vec<Reply>> {
-        let (mut reached, mut replies) = (Vec::new(), Vec::new());
-        // A command may reveal a newer map, with other ranges.
-        loop {
-            let starts = self.range_starts().await?;
-            if starts == reached {
-                return Ok(replies);
-            }
-            let run = async |start: Bytes| {
-                self.router
-                    .execute(Destination::At(&start), action.clone(), &mut self.router.retry())
-                    .await
-            };
-            replies = try_join_all(starts.clone().into_iter().map(run)).await?;
-            reached = starts;
-        }
+    /// See [`terms::spread`].
+    pub(super) async fn spread(self, terms: BucketTerms) -> Result<bool> {
+        terms::spread(self.router, terms.into(), None).await
     }
 
     /// A closure that this misses is lifted by the first writer to meet it.
-    pub(super) async fn reopen_everywhere(self, record: Bucket) {
-        if record.closings > 0
-            && record.deleter.is_none()
-            && let Ok(starts) = self.range_starts().await
-        {
-            join_all(starts.iter().map(|it| self.in_range(it, Action::ReopenBucket(record)))).await;
+    async fn reopen(self, record: Bucket) {
+        if record.closings > 0 && record.deleter.is_none() {
+            let _ = self.spread(record.into()).await;
         }
-    }
-
-    async fn range_starts(self) -> Result<Vec<Bytes>> {
-        let routes = self.router.maps.routes(&mut self.router.retry()).await?;
-        Ok(routes.ranges.iter().map(|range| range.start.clone()).collect())
-    }
-
-    async fn in_range(self, position: &[u8], action: Action) -> Result<()> {
-        let retry = &mut self.router.retry();
-        self.router.execute(Destination::At(position), action, retry).await?.is_done().map(drop)
     }
 
     /// Whether it has no object, no kept version and no delete marker.

@@ -30,6 +30,7 @@ pub(crate) mod router;
 pub(crate) mod scanner;
 mod settings;
 pub(crate) mod succession;
+mod terms;
 pub(crate) mod usage;
 pub(crate) mod versions;
 pub(crate) mod waiter;
@@ -100,13 +101,13 @@ impl Catalog {
 
     /// Sees that no change which has been sent for a token that is revoked by now can still be made.
     pub async fn fence_revoked(&self, deadline: Instant) -> Result<()> {
-        revocation::fence(&self.router.maps, deadline).await
+        revocation::fence(&self.router, deadline).await
     }
 
     /// Makes every range turn back the new chunks of attempts that began under a map before `map`, until
     /// their [holders](crate::Holders) have been asked for them.
     pub async fn raise_audit_fence(&self, map: &ClusterMap) -> Result<()> {
-        audit_fence::raise(&self.router, map).await
+        audit_fence::raise(&self.router, map, Vec::new()).await
     }
 
     /// Puts the fence of `map` in the place of any whose own map the root shard has lost.

@@ -4,25 +4,20 @@
 //! in the command. A revocation is confirmed only once every range turns back the commands that name an
 //! earlier one. A gateway that is turned back reads the map, and checks again.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, KeyRange};
 use tokio::time::Instant;
 
 use super::router::{Destination, Router};
-use crate::format::commands::Action;
-use crate::format::replies::Reply;
+use super::terms;
+use crate::format::terms::Terms;
 use crate::map::Maps;
 use crate::shard::retry::Retry;
-use crate::transport::{Proof, Query};
+use crate::transport::Query;
 use crate::{Error, Result};
-
-/// More confirms a revocation sooner, and loads more shards at once.
-const PARALLEL_RANGES: usize = 64;
 
 /// The token for which a [`Catalog`](crate::Catalog) makes its changes.
 pub trait Author: Send + Sync {
@@ -46,27 +41,10 @@ pub(super) async fn meet(maps: &Maps, fence: u64, retry: &mut Retry) -> Result<(
 }
 
 /// Has every range turn back the commands from before the map's latest revocation.
-pub(super) async fn fence(maps: &Maps, deadline: Instant) -> Result<()> {
-    let retry = &mut Retry::until(deadline);
-    loop {
-        maps.load(retry).await?;
-        let map = maps.known();
-        let action = &Action::FenceRevoked(map.policy.revoked_in);
-        let mut ranges = vec![(ShardId(0), maps.root.clone())];
-        ranges.extend(map.ranges.iter().map(|it| it.shard).zip(maps.plan(&map)?.ranges));
-        // One that is moving is asked again. One that moves later takes its fence along.
-        let commands = stream::iter(ranges).map(|(id, range)| async move {
-            let (shard, command) = (range.shard.with(Proof::None), range.command(action.clone()));
-            let reply = shard.execute(&command, &mut Retry::until(deadline)).await;
-            (reply != Ok(Reply::DONE)).then(|| format!("shard-{}", id.0))
-        });
-        let silent: BTreeSet<_> = commands.buffer_unordered(PARALLEL_RANGES).collect().await;
-        let silent = Vec::from_iter(silent.into_iter().flatten());
-        if silent.is_empty() {
-            return Ok(());
-        }
-        retry.pause(format!("no answer from {}", silent.join(", "))).await?;
-    }
+pub(super) async fn fence(router: &Router, deadline: Instant) -> Result<()> {
+    router.maps.load(&mut Retry::until(deadline)).await?;
+    let terms = Terms { revoked_in: router.maps.known().policy.revoked_in, ..Terms::default() };
+    terms::spread(router, terms, Some(deadline)).await.map(drop)
 }
 
 /// Every range is asked, since a revocation that has failed may have reached only some.

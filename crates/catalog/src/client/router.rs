@@ -80,12 +80,14 @@ pub(crate) struct Router {
     pub(super) author: Option<Arc<dyn Author>>,
     /// The request that its calls belong to.
     pub(super) context: RequestContext,
+    /// What the answers to its commands wait for.
+    pub(super) proof: Proof,
 }
 
 impl Router {
     pub(crate) fn new(cluster: Arc<dyn ShardSet>, options: Options) -> Self {
         let maps = Arc::new(Maps::new(cluster, options));
-        Self { maps, author: None, context: RequestContext::default() }
+        Self { maps, author: None, context: RequestContext::default(), proof: Proof::Usual }
     }
 
     /// Starts a call's time.
@@ -165,12 +167,14 @@ impl Router {
     ) -> Result<Option<Reply>> {
         let range = self.locate(place, retry).await?;
         let command = self.command(&range, action).map_err(|error| retry.failure(error))?;
-        match range.shard.try_execute(&command, retry).await? {
+        match range.shard.with(self.proof).try_execute(&command, retry).await? {
             Some(Reply::BehindRevocation(fence)) => {
                 Box::pin(revocation::meet(&self.maps, fence, retry)).await?;
             }
             Some(Reply::NotHere(())) => self.relocate(&range, wait, retry).await?,
-            Some(Reply::Frozen(departure)) => wait.for_thaw(&range, departure, retry).await?,
+            Some(Reply::Frozen(departure)) => {
+                wait.for_thaw(&range.with(self.proof), departure, retry).await?
+            }
             reply => return Ok(reply),
         }
         Ok(None)

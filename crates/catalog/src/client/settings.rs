@@ -7,10 +7,10 @@ use prost::Message;
 
 use super::buckets::{BucketName, Buckets};
 use super::router::Bounds;
-use crate::format::commands::{Action, Entry, SetVersioning, Swap};
+use crate::format::commands::{Entry, Swap};
 use crate::format::keys::{self, Space};
 use crate::format::records::Bucket;
-use crate::format::replies::Reply;
+use crate::format::terms::BucketTerms;
 use crate::shard::retry::Retry;
 use crate::transport::Proof;
 use crate::{Error, Result, format};
@@ -93,26 +93,22 @@ impl Buckets<'_> {
             let (mut settings, rows) = self.read_settings(bucket, Proof::Confirmed, retry).await?;
             let record: Bucket = format::decode_value(&rows[0].value)?.unwrap_or_default();
             let (versioning, revision) = (settings.pending_versioning.take(), settings.revision);
-            if std::mem::take(&mut settings.pending_feed) {
-                self.add_feed(bucket).await?;
-            } else if versioning.is_none() {
+            let wants_feed = std::mem::take(&mut settings.pending_feed);
+            if !wants_feed && versioning.is_none() {
                 return Ok(());
             }
-            let mut replies = Vec::new();
-            if let Some(versioning) = versioning {
-                let set = SetVersioning { bucket: record, versioning, revision };
-                replies = self.everywhere(Action::SetVersioning(set)).await?;
-                settings.versioning = Some(versioning);
-            }
-            if replies.iter().all(|reply| *reply == Reply::DONE) {
+            let adds_feed = wants_feed && !record.has_feed;
+            let terms = BucketTerms { versioning, revision, adds_feed, ..record.into() };
+            if record.deleter.is_some() {
+                self.finish_delete(&name, record).await?;
+            } else if self.spread(terms).await?
+                && (!adds_feed || self.note_feed(&rows[0], record, retry).await?)
+            {
+                settings.versioning = versioning.or(settings.versioning);
                 match self.replace_settings(bucket, settings).await {
                     Err(Error::ConditionFailed) => {}
                     result => return result,
                 }
-            } else if record.deleter.is_some() {
-                self.finish_delete(&name, record).await?;
-            } else {
-                self.reopen_everywhere(record).await;
             }
             retry.pause("the bucket is being changed or deleted").await?;
         }
@@ -123,42 +119,22 @@ impl Buckets<'_> {
         let (root, retry) =
             (self.router.maps.root.shard.with(Proof::Confirmed), &mut self.router.retry());
         match root.get(Space::Bucket.key(&bucket.tuple()), retry).await? {
-            Some(record) => self.everywhere(Action::FenceExpiry(record)).await.map(drop),
+            Some(record) => self
+                .spread(BucketTerms { record, fences_expiry: true, ..BucketTerms::default() })
+                .await
+                .map(drop),
             None => Ok(()),
         }
     }
 
-    /// Gives a bucket a feed (O-107). Any number of processes may do so at once.
+    /// Has the root's `record` say that there is a feed (O-107), unless its `row` has changed.
     ///
-    /// The root's record changes last. A range with no state takes each caller's word for whether there
-    /// is a feed, so a reader who had seen the record sooner would miss the writes of one who had not.
-    pub async fn add_feed(self, bucket: BucketName<'_>) -> Result<()> {
-        let (name, retry) = (bucket.tuple(), &mut self.router.retry());
-        let (root, key) = (&self.router.maps.root.shard, Space::Bucket.key(&name));
-        loop {
-            let [value] = root.with(Proof::Confirmed).values([key.clone()], retry).await?;
-            let record: Bucket = format::decode_value(&value)?.ok_or(Error::BucketNotFound)?;
-            if record.has_feed {
-                return Ok(());
-            } else if record.deleter.is_some() {
-                self.finish_delete(&name, record).await?;
-            } else if self
-                .everywhere(Action::AddFeed(record))
-                .await?
-                .iter()
-                .all(|it| *it == Reply::DONE)
-            {
-                let writes =
-                    vec![Entry::new(key.clone(), Some(&Bucket { has_feed: true, ..record }))];
-                let checks = vec![Entry { key: key.clone(), value }];
-                if root.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
-                    return Ok(());
-                }
-            } else {
-                self.reopen_everywhere(record).await;
-            }
-            retry.pause("the bucket is being changed or deleted").await?;
-        }
+    /// This comes last. A range with no state takes each caller's word for whether there is a feed, so a
+    /// reader who had seen the record sooner would miss the writes of one who had not.
+    async fn note_feed(self, row: &Entry, record: Bucket, retry: &mut Retry) -> Result<bool> {
+        let writes = vec![Entry::new(row.key.clone(), Some(&Bucket { has_feed: true, ..record }))];
+        let swap = Swap { checks: vec![row.clone()], writes, ..Swap::default() };
+        self.router.maps.root.shard.swap(swap, retry).await
     }
 
     /// The settings, and the checks that hold while neither they nor their bucket change.

@@ -23,6 +23,7 @@ mod receipts;
 mod restores;
 mod revocations;
 mod salvage;
+mod terms;
 mod uploads;
 mod usage;
 mod versions;

@@ -1,4 +1,5 @@
-//! Finishes the changes of buckets' settings that were committed, and then cut short (O-124).
+//! Finishes the changes that were committed, and then cut short before every range had their terms: those
+//! of buckets' settings (O-124), and revocations (O-55).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::time::Duration;
 use futures::{StreamExt, stream};
 use keelhaul_catalog::{BucketName, Catalog};
 use keelhaul_model::cluster::ClusterMap;
+use tokio::time::Instant;
 
 use super::{Job, time_to_read};
 use crate::timers::ROUND;
@@ -14,15 +16,34 @@ use crate::{Error, Keeper};
 
 const PARALLEL_BUCKETS: usize = 16;
 
-/// The tenants and names of the buckets that were unfinished at the last pass. Until the next, they are
-/// left to their gateways.
+/// It outlasts an election. While a shard is down and lacks a revocation, each pass takes this long.
+const FENCE_TIMEOUT: Duration = Duration::from_secs(5);
+
 #[derive(Default)]
-pub(super) struct FinishSettings(BTreeSet<(String, String)>);
+pub(super) struct FinishSettings {
+    /// The tenants and names of the buckets that were unfinished at the last pass. Until the next, they are
+    /// left to their gateways.
+    unfinished: BTreeSet<(String, String)>,
+    /// The latest revocation that this keeper has spread.
+    revoked_in: u64,
+}
 
 impl Job for FinishSettings {
     const NAME: &str = "settings";
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
+        let (revoked_in, catalog) = (keeper.map().policy.revoked_in, &keeper.catalog);
+        let (is_new, deadline) = (revoked_in != self.revoked_in, Instant::now() + FENCE_TIMEOUT);
+        let fence = async { if is_new { catalog.fence_revoked(deadline).await } else { Ok(()) } };
+        let (fenced, rest) = tokio::join!(fence, self.finish_buckets(keeper));
+        fenced?;
+        self.revoked_in = revoked_in;
+        rest
+    }
+}
+
+impl FinishSettings {
+    async fn finish_buckets(&mut self, keeper: &Keeper) -> Result<Duration, Error> {
         let (map, mut unfinished, mut rows) = (keeper.map(), BTreeSet::new(), 0);
         let scan = keeper.catalog.buckets().each_settings(|bucket, settings| {
             rows += 1;
@@ -32,8 +53,8 @@ impl Job for FinishSettings {
             }
         });
         scan.await?;
-        let due = Vec::from_iter(unfinished.intersection(&self.0).cloned());
-        self.0 = unfinished;
+        let due = Vec::from_iter(unfinished.intersection(&self.unfinished).cloned());
+        self.unfinished = unfinished;
         let finishes = stream::iter(due).map(|bucket| finish(&keeper.catalog, bucket));
         let results: Vec<_> = finishes.buffer_unordered(PARALLEL_BUCKETS).collect().await;
         results.into_iter().collect::<Result<(), _>>()?;

@@ -2,16 +2,17 @@
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, Layout, UploadId};
-use keelhaul_model::object::{Condition, Edit, Metadata, Retention, Tag, Versioning};
+use keelhaul_model::object::{Condition, Edit, Metadata, Retention, Tag};
 use keelhaul_model::{BucketId, Epoch, Stamp};
 use prost::{Message, Oneof};
 
 pub use super::guard::Claim;
-use super::guard::{AuditFence, Departure};
+use super::guard::Departure;
 use super::index::{Expire, Reindex};
 use super::keys::NamePosition;
 pub use super::keys::{Entry, KeySpan};
 use super::records::{Bucket, CREATE_BUCKET, CREATE_BUCKET_WITH_FEED, Outcome, Progress, Receipt};
+use super::terms::Terms;
 use super::usage::Count;
 pub use super::write_key::WriteKey;
 use crate::Result;
@@ -33,7 +34,7 @@ pub struct Command {
     pub revoked_in: Option<u64>,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 25, 26, 30, 31, 32, 39, 40, 41, 42, 44"
+        tags = "4, 5, 6, 7, 8, 9, 10, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 26, 30, 40, 41, 42, 50"
     )]
     pub action: Option<Action>,
 }
@@ -56,21 +57,10 @@ pub enum Action {
     BeginBucketDelete(BeginBucketDelete),
     #[prost(message, tag = "10")]
     DecideBucketDelete(DecideBucketDelete),
-    /// Stops writes to a bucket in this range, for the delete that has marked this record.
-    #[prost(message, tag = "11")]
-    CloseBucket(Bucket),
-    /// Lifts the closure of any delete that this unmarked record shows to be over.
-    #[prost(message, tag = "12")]
-    ReopenBucket(Bucket),
     #[prost(message, tag = "26")]
     NoteRefusal(NoteRefusal),
-    #[prost(message, tag = "31")]
-    SetVersioning(SetVersioning),
-    /// Has this range record the changes of the bucket that has this unmarked record.
-    #[prost(message, tag = "32")]
-    AddFeed(Bucket),
-    #[prost(message, tag = "39")]
-    FenceExpiry(Bucket),
+    #[prost(message, tag = "50")]
+    Adopt(Terms),
 
     #[prost(message, tag = "13")]
     Suspect(Suspect),
@@ -88,11 +78,6 @@ pub enum Action {
     Purge(Purge),
     #[prost(message, tag = "24")]
     TrimFeed(TrimFeed),
-    #[prost(message, tag = "25")]
-    SetAuditFence(SetAuditFence),
-    /// Raises the guard's [`revoked_in`](super::guard::Guard::revoked_in) to this.
-    #[prost(uint64, tag = "44")]
-    FenceRevoked(u64),
 
     #[prost(message, tag = "40")]
     Count(Count),
@@ -112,7 +97,7 @@ pub enum Action {
     Thaw(Departure),
     #[prost(message, tag = "22")]
     Release(Release),
-    // Tag 23 called a move off, and is not to be used again.
+    // Tags 11, 12, 23, 25, 31, 32, 39 and 44 were other commands, and are not to be used again.
 }
 
 impl Action {
@@ -140,17 +125,6 @@ pub struct NoteRefusal {
     pub object: String,
     #[prost(message, required, tag = "3")]
     pub key: WriteKey,
-}
-
-/// Copies a bucket's versioning to this range, unless that has it from a later revision.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub struct SetVersioning {
-    #[prost(message, required, tag = "1")]
-    pub bucket: Bucket,
-    #[prost(message, required, tag = "2")]
-    pub versioning: Versioning,
-    #[prost(uint64, tag = "3")]
-    pub revision: u64,
 }
 
 /// One step of a put, a copy, a delete, a part or a completion.
@@ -454,16 +428,6 @@ pub struct Collect {
     /// The same, of notes that have a shared layout. Only these are read.
     #[prost(bytes = "bytes", repeated, tag = "5")]
     pub sharing_notes: Vec<Bytes>,
-}
-
-/// Puts `fence` in the range's guard, unless that has a later one which is not the `lost` one.
-#[derive(Clone, Copy, PartialEq, Message)]
-pub struct SetAuditFence {
-    #[prost(message, required, tag = "1")]
-    pub fence: AuditFence,
-    /// Its map is one that the root shard has lost.
-    #[prost(message, optional, tag = "2")]
-    pub lost: Option<AuditFence>,
 }
 
 /// Turns a checkpoint into a garbage note, if it still has this holder and this stamp.

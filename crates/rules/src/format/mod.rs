@@ -12,6 +12,7 @@ pub mod live;
 pub mod records;
 pub mod referrer;
 pub mod replies;
+pub mod terms;
 pub mod usage;
 pub mod write_key;
 

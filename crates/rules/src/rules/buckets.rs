@@ -1,4 +1,4 @@
-//! Buckets' records in the root shard, and their states in each range.
+//! Buckets' records in the root shard.
 //!
 //! The client's `Buckets` says how these steps make up a delete.
 
@@ -11,10 +11,10 @@ use keelhaul_model::object::BucketSettings;
 use super::view::View;
 use crate::context::Effect;
 use crate::format::commands::{
-    BeginBucketDelete, BucketRequest, DecideBucketDelete, NoteRefusal, SetVersioning, WriteKey,
+    BeginBucketDelete, BucketRequest, DecideBucketDelete, NoteRefusal, WriteKey,
 };
 use crate::format::keys::{self, KeySpan, LAST_BUCKET_ID, Space};
-use crate::format::records::{Bucket, BucketState, Counter, DELETE_BUCKET, Outcome, Receipt};
+use crate::format::records::{Bucket, Counter, DELETE_BUCKET, Outcome, Receipt};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
 use keelhaul_model::{BucketId, Stamp};
@@ -143,55 +143,6 @@ pub(super) fn decide_delete(view: &mut View<'_>, command: DecideBucketDelete) ->
     view.effects.push(Effect::DeleteSpan(start, end));
     let generation = marked.generation.saturating_add(1);
     view.put(Space::FormerBucket.key(&name), &Bucket { generation, unpublished_ms, ..unmarked });
-    Ok(Reply::DONE)
-}
-
-pub(super) fn close(view: &mut View<'_>, marked: &Bucket) -> Result<Reply> {
-    let state = view.bucket_state(marked.id, marked.has_feed)?;
-    if state.closings < marked.closings {
-        let closed = BucketState { closings: marked.closings, is_reopened: false, ..state };
-        view.put(view.bucket_state_key(marked.id), &closed);
-    }
-    Ok(Reply::DONE)
-}
-
-pub(super) fn reopen(view: &mut View<'_>, open: &Bucket) -> Result<Reply> {
-    let Bucket { id, closings, generation, has_feed, .. } = *open;
-    let mut state = view.bucket_state(id, has_feed)?;
-    if !state.is_closed() || state.closings > closings {
-        return Ok(Reply::DONE);
-    }
-    if !has_feed {
-        // Changes go unrecorded from here on, so no earlier cursor may be good in a later feed.
-        state.feed_end = state.feed_end.saturating_add(1);
-        state.feed_start = state.feed_end;
-    }
-    if view.count(&view.generation_key(id))? != generation {
-        state.versioning = None;
-    }
-    let reopened = BucketState { closings, is_reopened: true, has_feed, ..state };
-    view.put(view.bucket_state_key(id), &reopened);
-    if generation > 0 {
-        view.put(view.generation_key(id), &Counter { value: generation });
-    }
-    Ok(Reply::DONE)
-}
-
-/// It is declined if the bucket has been made again since, or if this range's lock forbids it.
-pub(super) fn set_versioning(view: &mut View<'_>, command: SetVersioning) -> Result<Reply> {
-    let SetVersioning { bucket, versioning, revision } = command;
-    let state = view.bucket_state(bucket.id, bucket.has_feed)?;
-    if state.is_closed() {
-        return Ok(Reply::CLOSED);
-    } else if view.count(&view.generation_key(bucket.id))? != bucket.generation {
-        return Ok(Reply::DECLINED);
-    } else if state.revision >= revision {
-        return Ok(Reply::DONE);
-    } else if state.versioning.unwrap_or_default().forbids(&versioning).is_some() {
-        return Ok(Reply::DECLINED);
-    }
-    let state = BucketState { versioning: Some(versioning), revision, ..state };
-    view.put(view.bucket_state_key(bucket.id), &state);
     Ok(Reply::DONE)
 }
 

@@ -8,7 +8,7 @@ use keelhaul_model::limits::SMALL_BYTES;
 use super::versions;
 use super::view::View;
 use crate::Result;
-use crate::format::commands::{Collect, RenewVersion, SetAuditFence, Suspect};
+use crate::format::commands::{Collect, RenewVersion, Suspect};
 use crate::format::guard::Overdraft;
 use crate::format::keys::{NamePosition, Note};
 use crate::format::records::{Fence, GarbageRecord};
@@ -33,17 +33,6 @@ pub(super) fn fence(view: &mut View<'_>, at: &NamePosition, upload: UploadId) {
 fn put_fence(view: &mut View<'_>, at: &NamePosition, upload: UploadId, brief: bool) {
     let fence = Fence { stamp_ms: view.stamp_ms(), started_ms: upload.started_ms, brief };
     view.put(at.fence(upload), &fence);
-}
-
-pub(super) fn set_audit_fence(
-    view: &mut View<'_>,
-    SetAuditFence { fence, lost }: SetAuditFence,
-) -> Reply {
-    if view.guard.audit_fence.is_none_or(|old| old.epoch < fence.epoch || Some(old) == lost) {
-        view.guard.audit_fence = Some(fence);
-        view.save_guard();
-    }
-    Reply::DONE
 }
 
 /// Notes that the chunks of `layout` are probably garbage.

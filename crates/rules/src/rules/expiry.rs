@@ -10,17 +10,9 @@ use crate::format::decode;
 use crate::format::footprint::Footprint;
 use crate::format::index::{Expire, Indexed};
 use crate::format::keys::NamePosition;
-use crate::format::records::{Bucket, BucketState, Kept, Multipart};
+use crate::format::records::{Kept, Multipart};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
-
-/// Voids every [`Expire`] that is on its way.
-pub(super) fn fence(view: &mut View<'_>, bucket: &Bucket) -> Result<Reply> {
-    let state = view.bucket_state(bucket.id, bucket.has_feed)?;
-    let expiry_fence = state.expiry_fence.wrapping_add(1);
-    view.put(view.bucket_state_key(bucket.id), &BucketState { expiry_fence, ..state });
-    Ok(Reply::DONE)
-}
 
 pub(super) fn expire(view: &mut View<'_>, command: Expire) -> Result<Reply> {
     let Expire { bucket_id, has_feed, entries, revision, brief_ms, lasting_ms, fence } = command;

@@ -7,20 +7,8 @@ use super::view::View;
 use crate::Result;
 use crate::format::commands::TrimFeed;
 use crate::format::keys::{self, NamePosition};
-use crate::format::records::{Bucket, BucketState, FeedEntry, Receipt};
+use crate::format::records::{BucketState, FeedEntry, Receipt};
 use crate::format::replies::Reply;
-
-/// Begins a log. It is declined if a delete of the bucket has begun since `bucket` was read.
-pub(super) fn add(view: &mut View<'_>, bucket: &Bucket) -> Result<Reply> {
-    let state = view.bucket_state(bucket.id, true)?;
-    if state.is_closed() {
-        return Ok(Reply::CLOSED);
-    } else if state.closings > bucket.closings {
-        return Ok(Reply::DECLINED);
-    }
-    view.put(view.bucket_state_key(bucket.id), &BucketState { has_feed: true, ..state });
-    Ok(Reply::DONE)
-}
 
 /// Appends the change that `receipt` describes, if the bucket has a feed.
 pub(super) fn record(

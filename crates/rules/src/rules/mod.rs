@@ -18,6 +18,7 @@ mod purge;
 mod retention;
 mod revise;
 mod swap;
+mod terms;
 mod versions;
 mod view;
 mod write;
@@ -88,14 +89,6 @@ fn is_tenants(action: &Action) -> bool {
     matches!(action, Action::Write(_) | Action::CreateBucket(_) | Action::BeginBucketDelete(_))
 }
 
-fn fence_revoked(view: &mut View<'_>, revoked_in: u64) -> Reply {
-    if view.guard.revoked_in < revoked_in {
-        view.guard.revoked_in = revoked_in;
-        view.save_guard();
-    }
-    Reply::DONE
-}
-
 fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
     match action {
         Action::Write(write) => write::step(view, write),
@@ -105,11 +98,8 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::CreateBucket(request) => buckets::create(view, &request),
         Action::BeginBucketDelete(begin) => buckets::begin_delete(view, &begin),
         Action::DecideBucketDelete(decide) => buckets::decide_delete(view, decide),
-        Action::CloseBucket(marked) => buckets::close(view, &marked),
-        Action::ReopenBucket(open) => buckets::reopen(view, &open),
         Action::NoteRefusal(note) => buckets::note_refusal(view, &note),
-        Action::SetVersioning(set) => buckets::set_versioning(view, set),
-        Action::AddFeed(bucket) => feed::add(view, &bucket),
+        Action::Adopt(terms) => terms::adopt(view, terms),
         Action::Suspect(suspect) => Ok(collect::suspect(view, &suspect)),
         Action::Collect(collect) => collect::collect(view, collect),
         Action::RenewVersion(renew) => collect::renew_version(view, &renew),
@@ -118,11 +108,8 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::ClearParts(clear) => multipart::clear_parts(view, &clear),
         Action::Purge(purge) => purge::purge(view, purge),
         Action::TrimFeed(trim) => feed::trim(view, &trim),
-        Action::SetAuditFence(set) => Ok(collect::set_audit_fence(view, set)),
-        Action::FenceRevoked(revoked_in) => Ok(fence_revoked(view, revoked_in)),
         Action::Count(count) => ledger::count(view, count),
         Action::Reindex(reindex) => ledger::reindex(view, reindex),
-        Action::FenceExpiry(bucket) => expiry::fence(view, &bucket),
         Action::Expire(expire) => expiry::expire(view, expire),
         Action::BeginMove(departure) => Ok(moves::begin(view, departure)),
         Action::Freeze(epoch) => Ok(moves::freeze(view, Epoch(epoch))),

@@ -21,6 +21,7 @@ use keelhaul_rules::{Error, format};
 
 use proptest::prelude::*;
 
+mod terms;
 mod versions;
 
 const NAMES: [&str; 2] = ["a", "b"];

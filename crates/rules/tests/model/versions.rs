@@ -8,12 +8,13 @@ use keelhaul_model::chunk::{Chunk, Extent, Layout};
 use keelhaul_model::object::{Edit, Versioning};
 use keelhaul_rules::Error;
 use keelhaul_rules::format::commands::{
-    Action, Collect, Content, Intent, Removal, SetVersioning, Write, WriteKey, WriteStep,
+    Action, Collect, Content, Intent, Removal, Write, WriteKey, WriteStep,
 };
 use keelhaul_rules::format::decode;
 use keelhaul_rules::format::records::{Bucket, GarbageRecord, Kept, Receipt, Record};
 use keelhaul_rules::format::referrer::Referrer;
 use keelhaul_rules::format::replies::Reply;
+use keelhaul_rules::format::terms::BucketTerms;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
@@ -161,8 +162,9 @@ impl World {
 
     fn configure(&mut self, versioning: Versioning) {
         let bucket = Bucket { id: BucketId(1), ..Bucket::default() };
-        let set = SetVersioning { bucket, versioning, revision: self.shard.now_ms + 1 };
-        if self.send(Action::SetVersioning(set)) == Ok(Reply::DONE)
+        let revision = self.shard.now_ms + 1;
+        let terms = BucketTerms { versioning: Some(versioning), revision, ..bucket.into() };
+        if self.send(Action::Adopt(terms.into())) == Ok(Reply::DONE)
             && let Some(old) = self.versioning.replace(versioning).filter(|old| old.locked)
         {
             assert!(
