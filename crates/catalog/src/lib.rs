@@ -40,6 +40,7 @@ pub use client::objects::{Object, Objects};
 pub use client::purge::{Purged, Retention};
 pub use client::request::{Source, WriteRequest};
 pub use client::revocation::Author;
+pub use client::revoked_urls::UrlPage;
 pub use client::scanner::{Cursor, Garbage, MultipartState, Page, Reference, Scanner, Unfinished};
 pub use client::succession::Succession;
 pub use client::usage::totals::Totals;

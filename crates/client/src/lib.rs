@@ -99,7 +99,7 @@ pub use options::{
     PutOptions, Range,
 };
 pub use proxied::Proxied;
-pub use settings::{BucketSettings, LifecycleRule, RevokedUrl, Versioning};
+pub use settings::{BucketSettings, LifecycleRule, RevokedUrl, UrlCursor, Versioning};
 pub use source::{FileChanged, FileSource, Pages, ReaderSource, Source};
 pub use undo::{UndoOptions, UndoOutcome, UndoTo, Undone};
 pub use upload::Upload;

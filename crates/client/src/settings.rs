@@ -3,16 +3,33 @@
 use keelhaul_model::object::ConfigureBucket;
 use keelhaul_model::object::configure_bucket::{Change, Document, Lifecycle};
 use keelhaul_model::object::request::Operation as Request;
-pub use keelhaul_model::object::{BucketSettings, LifecycleRule, RevokedUrl, Versioning};
+pub use keelhaul_model::object::{
+    BucketSettings, LifecycleRule, RevokedUrl, UrlCursor, Versioning,
+};
 
 use crate::operation::Operation;
 use crate::requests::Reply;
 use crate::{Client, Result};
 
 impl Client {
-    /// Reads a bucket's settings. It takes any grant on the bucket.
+    /// Reads a bucket's settings, with the first page of its revoked URLs, and `urls_next` if there are more.
+    /// It takes any grant on the bucket.
     pub async fn bucket_settings(&self, bucket: &str) -> Result<BucketSettings> {
-        self.configure(ConfigureBucket { bucket: bucket.to_owned(), ..Default::default() }).await
+        let settings = self.bucket_settings_after(bucket, UrlCursor::default()).await?;
+        Ok(BucketSettings {
+            urls_next: settings.urls_next.filter(|_| settings.more_urls),
+            ..settings
+        })
+    }
+
+    /// The same, with the page of revoked URLs that follows an earlier answer's `urls_next`.
+    pub async fn bucket_settings_after(
+        &self,
+        bucket: &str,
+        urls: UrlCursor,
+    ) -> Result<BucketSettings> {
+        let (bucket, urls_after) = (bucket.to_owned(), Some(urls));
+        self.configure(ConfigureBucket { bucket, urls_after, ..Default::default() }).await
     }
 
     /// Stores a document of up to 7 KiB with a bucket, or with no content, removes it.
@@ -111,7 +128,8 @@ impl Client {
         self.until_unopposed(round).await
     }
 
-    async fn configure(&self, request: ConfigureBucket) -> Result<BucketSettings> {
+    async fn configure(&self, mut request: ConfigureBucket) -> Result<BucketSettings> {
+        request.urls_after.get_or_insert_default();
         let begin = if request.revision.is_some() { Operation::change } else { Operation::read };
         let request = |_| Request::ConfigureBucket(request.clone());
         begin(self).call(request, Reply::Body, |_| None).await

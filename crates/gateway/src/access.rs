@@ -20,13 +20,10 @@ use keelhaul_mux::{Budget, Probe, Quota};
 use keelhaul_node::token::{Claims, Rejected, Verifier};
 use keelhaul_node::{ConfigPath, reload};
 use parking_lot::{Mutex, RwLock};
-use prost::Message;
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
-use crate::policy::MAX_POLICY_BYTES;
 use crate::timers::CHECK_EVERY;
-use crate::validate;
 
 /// A token that was good when it was shown.
 pub(crate) struct VerifiedToken {
@@ -169,15 +166,9 @@ impl Access {
 
     /// Acts on a revocation that has been committed, whatever map this gateway has. The connection of
     /// the `caller` who asked for it takes no new request, and is ended by a later patrol.
-    pub(crate) fn revoke(
-        &self,
-        entry: &Revocation,
-        caller: Option<&Arc<VerifiedToken>>,
-    ) -> Result<(), Error> {
+    pub(crate) fn revoke(&self, entry: &Revocation, caller: Option<&Arc<VerifiedToken>>) {
         {
             let mut revoked = self.revoked.write();
-            let bytes = revoked.told.iter().chain([entry]).map(Message::encoded_len).sum();
-            validate::at_most("what it has been told of revocations", bytes, MAX_POLICY_BYTES)?;
             revoked.told.push(entry.clone());
             revoked.of_told.add(entry);
         }
@@ -189,7 +180,6 @@ impl Access {
                 false => _ = self.keeps(pass, connection),
             }
         }
-        Ok(())
     }
 
     /// Forgets what it was told once it has read the map since, for that may have undone it. Epochs

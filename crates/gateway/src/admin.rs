@@ -112,7 +112,7 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         tracing::info!(by.tenant, by.subject, ?change, "asked to change the policy");
     }
     let mut is_committed = false;
-    let memory = (&call.gateway.memory.admin, policy::MAX_POLICY_BYTES as u64);
+    let memory = (&call.gateway.memory.admin, policy::WORKING_BYTES);
     let answer = body::send_report(call, memory, async {
         let (catalog, author) = (&call.gateway.catalog, &call.session.pass);
         let revocation = if let Some(Change::Revoke(it)) = &change { Some(it) } else { None };

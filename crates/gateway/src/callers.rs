@@ -110,7 +110,8 @@ async fn answer_node(gateway: &Gateway, role: Role, request: Bytes) -> Answer {
         }
         (Role::Keeper, Some(Operation::Probe(_))) => Ok(encode(&gateway.prober.next().await)),
         (Role::Gateway, Some(Operation::Revoke(entry))) => {
-            gateway.access.revoke(&entry, None).map(|()| Bytes::new())
+            gateway.access.revoke(&entry, None);
+            Ok(Bytes::new())
         }
         (Role::Gateway, Some(Operation::FetchMap(_))) => {
             crate::access_log::catch_up(gateway).await.map(|()| Bytes::new())

@@ -11,6 +11,7 @@ use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::resume_collection::Restore;
 use keelhaul_model::cluster::{
     ClusterMap, ExpiryRule, Maintenance, Policy, QuotaRule, ResumeCollection, Revocation,
+    StoredPolicy,
 };
 use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::object::Quota;
@@ -21,8 +22,15 @@ use prost::Message;
 use crate::access::{VerifiedToken, unauthenticated};
 use crate::validate::{self, invalid};
 
-/// Every node holds the map, and a catalog member takes it in one value.
-pub(crate) const MAX_POLICY_BYTES: usize = 256 << 10;
+/// Every node holds the map. This much of it is for limits, quotas and an operator's rules: about 35,000
+/// quotas. Revocations count towards no limit, so that none is refused for want of room.
+const MAX_OPERATORS_BYTES: usize = 2 << 20;
+
+/// The same, for the lifecycle rules and the access logs of all tenants.
+pub(crate) const MAX_TENANTS_BYTES: usize = 128 << 10;
+
+/// For the making of an answer. A larger one is charged for when it has been made.
+pub(crate) const WORKING_BYTES: u64 = 256 << 10;
 
 /// Repair waits for so long at most, unless an operator asks again.
 const LONGEST_MAINTENANCE_MS: u64 = 86_400_000;
@@ -51,7 +59,7 @@ pub(crate) async fn change(
         }
         ready(applied.map(|()| map))
     };
-    let mut policy = edit(catalog, MAX_POLICY_BYTES, changed).await?;
+    let mut policy = edit(catalog, changed).await?;
     if let Some(Change::PrepareResumption(_)) = change {
         policy.resumption = Some(resumption_of(&*catalog.map().await));
     }
@@ -70,10 +78,9 @@ pub(crate) fn after_commit(error: Error) -> Error {
     }
 }
 
-/// Applies `edit` to the latest map, unless that makes the policy grow beyond `max_bytes`.
+/// Applies `edit` to the latest map, unless that makes a part of the policy outgrow its room.
 pub(crate) async fn edit<F: Future<Output = Result<ClusterMap, Error>>>(
     catalog: &Catalog,
-    max_bytes: usize,
     edit: impl Fn(ClusterMap) -> F,
 ) -> Result<Policy, Error> {
     loop {
@@ -83,14 +90,38 @@ pub(crate) async fn edit<F: Future<Output = Result<ClusterMap, Error>>>(
         if next == *current {
             return Ok(policy);
         }
-        let max_bytes = max_bytes.max(policy_of(&current).encoded_len());
-        validate::at_most("the policy", policy.encoded_len(), max_bytes)?;
+        check_room(&current, &next)?;
         match catalog.update_map(next).await {
             Ok(_) => return Ok(policy),
             Err(keelhaul_catalog::Error::Conflict) => {}
             Err(error) => return Err(error.into()),
         }
     }
+}
+
+fn check_room(current: &ClusterMap, next: &ClusterMap) -> Result<(), Error> {
+    let check = |what, bytes: fn(&StoredPolicy) -> usize, room: usize| {
+        validate::at_most(what, bytes(&next.policy), room.max(bytes(&current.policy)))
+    };
+    check("the tenants' lifecycle rules", lifecycle_bytes, MAX_TENANTS_BYTES)?;
+    check("the limits, quotas and expiry rules", operators_bytes, MAX_OPERATORS_BYTES)
+}
+
+pub(crate) fn lifecycle_bytes(policy: &StoredPolicy) -> usize {
+    bytes_of(policy.expiry_rules.iter().filter(|rule| !rule.id.is_empty()))
+}
+
+fn operators_bytes(policy: &StoredPolicy) -> usize {
+    let rules = bytes_of(&policy.expiry_rules) - lifecycle_bytes(policy);
+    rules
+        + bytes_of(&policy.tenant_limits)
+        + bytes_of(&policy.quotas)
+        + bytes_of(&policy.maintenance)
+}
+
+/// What they take in the map, where each has a tag and a length.
+pub(crate) fn bytes_of<'a, T: Message + 'a>(entries: impl IntoIterator<Item = &'a T>) -> usize {
+    entries.into_iter().map(|entry| entry.encoded_len() + 3).sum()
 }
 
 fn policy_of(map: &ClusterMap) -> Policy {
@@ -216,4 +247,36 @@ fn resumption_of(map: &ClusterMap) -> ResumeCollection {
 fn has_same_target(a: &Revocation, b: &Revocation) -> bool {
     a.token_id == b.token_id
         && (!a.token_id.is_empty() || (&a.tenant, &a.subject) == (&b.tenant, &b.subject))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn o_55_no_revocation_is_refused_for_want_of_room_and_none_takes_that_of_others() {
+        let fits = |map: &ClusterMap, change| {
+            let mut next = map.clone();
+            apply(change, &mut next, 0).unwrap();
+            check_room(map, &next).is_ok()
+        };
+        let quota = |number: u32| QuotaRule {
+            tenant: format!("customer-{number:027}"),
+            bucket: String::new(),
+            quota: Some(Quota { space_bytes: Some(5 << 40), objects: Some(10_000_000) }),
+        };
+        let token =
+            |number: u32| Revocation { token_id: format!("{number:032}"), ..<_>::default() };
+        let rule =
+            ExpiryRule { bucket: "media".into(), id: "old".into(), after_ms: 1, ..<_>::default() };
+
+        let mut map = ClusterMap::default();
+        map.policy.revocations.extend((1..100_000).map(token));
+        map.policy.quotas.extend((1..10_000).map(quota));
+        assert!(fits(&map, Change::Quota(quota(0))));
+        map.policy.quotas.extend((10_000..40_000).map(quota));
+        assert!(!fits(&map, Change::Quota(quota(0))));
+        assert!(fits(&map, Change::Revoke(token(0))));
+        assert!(fits(&map, Change::Expire(rule)));
+    }
 }

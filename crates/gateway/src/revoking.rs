@@ -47,7 +47,7 @@ pub(crate) async fn sign_off(gateway: &Gateway) {
     let mut maps = gateway.maps.clone();
     loop {
         if maps.wait_for(|map| is_due(map)).await.is_ok()
-            && let Err(error) = policy::edit(&gateway.catalog, 0, signed_off).await
+            && let Err(error) = policy::edit(&gateway.catalog, signed_off).await
         {
             tracing::debug!(%error, "could not sign off");
         }
@@ -58,7 +58,7 @@ pub(crate) async fn sign_off(gateway: &Gateway) {
 /// Succeeds once no present or former gateway of the map takes the tokens of `entry`, which has been
 /// committed, and no shard takes what they have sent.
 pub(crate) async fn tell_every_gateway(call: Call<'_>, entry: &Revocation) -> Result<(), Error> {
-    call.gateway.access.revoke(entry, Some(&call.session.pass))?;
+    call.gateway.access.revoke(entry, Some(&call.session.pass));
     let advice = "the revocation is recorded, but a gateway that has not confirmed it may take the token \
                   until it reaches the root shard or is stopped. If a former one has stopped, say so with \
                   `admin forget-gateway NAME`. Revoke again to check";

@@ -13,7 +13,8 @@ use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
 use keelhaul_model::mirror::DOCUMENT_PREFIX;
 use keelhaul_model::object::configure_bucket::{Change, Document};
 use keelhaul_model::object::{
-    BucketSettings, ConfigureBucket, CreateBucket, IdempotencyKey, LifecycleRule, Versioning,
+    BucketSettings, ConfigureBucket, CreateBucket, IdempotencyKey, LifecycleRule, UrlCursor,
+    Versioning,
 };
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
@@ -26,7 +27,7 @@ use crate::call::{Answer, Call, gone};
 use crate::validate::{self, invalid};
 use crate::{body, clock, mirrors, policy};
 
-/// Room for some 3,000 revoked URLs. Every front that uses the bucket reads it twice a second.
+/// Every front that uses the bucket reads it twice a second.
 const MAX_RECORD_BYTES: usize = 64 << 10;
 
 /// A retry that comes after more changes than this is applied again (O-125). Each takes 8 bytes.
@@ -35,11 +36,8 @@ const REMEMBERED_CALLS: usize = 64;
 /// The record, its encoding, and as many lifecycle rules as one request can set.
 pub(crate) const WORKING_BYTES: u64 = 3 * MAX_RECORD_BYTES as u64;
 
-/// Tenants must leave an operator the room to revoke their tokens.
-pub(crate) const MAX_POLICY_BYTES: usize = policy::MAX_POLICY_BYTES / 2;
-
 /// One tenant must leave the others room for their rules.
-pub(crate) const MAX_TENANT_RULE_BYTES: usize = MAX_POLICY_BYTES / 4;
+pub(crate) const MAX_TENANT_RULE_BYTES: usize = policy::MAX_TENANTS_BYTES / 4;
 
 /// A tenant's edit of the cluster map waits this long between its read and its compare-and-swap, so
 /// it succeeds only if the map has not changed meanwhile. However many gateways try, tenants thus
@@ -73,7 +71,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         };
         return mirrors::standing(call, bucket, &since, shards).await;
     } else if changes.is_empty() {
-        return send_settings(call, catalog, bucket).await;
+        return send_settings(call, catalog, bucket, request.urls_after).await;
     }
     let revision = request.revision.ok_or_else(|| invalid("a change needs a revision"))?;
     let (mut is_of_map, mut is_of_log, mut is_of_ranges) = (false, false, false);
@@ -92,8 +90,13 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
     }
     let permit = if is_of_map || is_of_log { Some(queue_for_lifecycle(call).await?) } else { None };
     let is_of_lifecycle = changes.iter().any(|it| matches!(it, Change::Lifecycle(_)));
-    commit(catalog, bucket, (revision, request.call), changes, clock::long_past(call.gateway))
-        .await?;
+    match changes[..] {
+        // Nothing undoes one, so it cannot override a later change.
+        [Change::RevokeUrl(url)] => {
+            catalog.buckets().revoke_url(bucket, url, clock::long_past(call.gateway)).await?
+        }
+        _ => commit(catalog, bucket, (revision, request.call), changes).await?,
+    }
     let rest = async {
         if is_of_lifecycle {
             catalog.buckets().fence_expiry(bucket).await?;
@@ -108,7 +111,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         if is_of_log {
             log::await_every_gateway(call).await?;
         }
-        send_settings(call, catalog, bucket).await
+        send_settings(call, catalog, bucket, Some(request.urls_after.unwrap_or_default())).await
     };
     rest.await.map_err(policy::after_commit)
 }
@@ -163,10 +166,26 @@ pub(crate) async fn put_first_in_force(
     }
 }
 
-async fn send_settings(call: Call<'_>, catalog: &Catalog, bucket: BucketName<'_>) -> Answer {
+/// They have one page of the revoked URLs that follow `urls_after`, or with no cursor, all.
+async fn send_settings(
+    call: Call<'_>,
+    catalog: &Catalog,
+    bucket: BucketName<'_>,
+    urls_after: Option<UrlCursor>,
+) -> Answer {
     body::send_report(call, (&call.gateway.memory.settings, WORKING_BYTES), async {
         let read = catalog.buckets().settings(bucket);
-        let (mut settings, map) = tokio::try_join!(read, catalog.refresh_map())?;
+        let urls = catalog.buckets().revoked_urls(bucket, urls_after.unwrap_or_default());
+        let (mut settings, mut page, map) = tokio::try_join!(read, urls, catalog.refresh_map())?;
+        settings.revoked_urls = page.urls;
+        while page.more && urls_after.is_none() {
+            page = catalog.buckets().revoked_urls(bucket, page.next).await?;
+            if !call.try_hold(2 * size_of_val(&page.urls[..]) as u64) {
+                return Err(overloaded("the memory for a bucket's revoked URLs"));
+            }
+            settings.revoked_urls.append(&mut page.urls);
+        }
+        (settings.urls_next, settings.more_urls) = (Some(page.next), page.more);
         settings.calls.clear();
         settings.encrypted_disks = call.gateway.encrypted_disks;
         let wanted = std::mem::replace(&mut settings.log_to, bucket.log_in(&map));
@@ -241,7 +260,6 @@ async fn commit(
     bucket: BucketName<'_>,
     (revision, call): (u64, Option<u64>),
     changes: Vec<Change>,
-    past: u64,
 ) -> Result<(), Error> {
     let before = catalog.buckets().settings(bucket).await?;
     if call.is_some_and(|it| before.calls.contains(&it)) {
@@ -252,21 +270,24 @@ async fn commit(
     // Or those who are far away, and each keep a document up to date, would starve one another.
     let is_unchanged = matches!(&changes[..], [Change::Document(Document { name, replaces: Some(old), .. })]
         if before.documents.get(name).map_or(old.is_empty(), |it| it == old));
-    // Nothing undoes one, so it cannot override a later change.
-    let is_revocation = matches!(&changes[..], [Change::RevokeUrl(_)]);
     let mut settings = before.clone();
     settings.calls.extend(call);
     settings.calls.drain(..settings.calls.len().saturating_sub(REMEMBERED_CALLS));
     let applied = changes.into_iter().try_for_each(|change| apply(change, &mut settings));
-    if before.revision != revision && !is_unchanged && !is_revocation {
+    if before.revision != revision && !is_unchanged {
         if applied.is_err() || settings != before {
             return Err(Error::new(ErrorKind::ConditionFailed, "the settings have changed"));
         }
         return Ok(catalog.confirm_map().await?);
     }
     applied?;
-    settings.revoked_urls.retain(|url| url.expires >= past || !before.revoked_urls.contains(url));
-    validate::at_most("the settings", settings.encoded_len(), MAX_RECORD_BYTES)?;
+    let old_urls =
+        BucketSettings { revoked_urls: before.revoked_urls, ..BucketSettings::default() };
+    validate::at_most(
+        "the settings",
+        settings.encoded_len() - old_urls.encoded_len(),
+        MAX_RECORD_BYTES,
+    )?;
     if is_of_rules {
         settings.lifecycle.iter().try_for_each(|rule| check_rule(bucket, rule))?;
         copy_to_map(catalog, bucket, &bucket.expiry_rules(&settings)).await?;
@@ -299,8 +320,9 @@ fn apply(change: Change, settings: &mut BucketSettings) -> Result<(), Error> {
         Change::LogTo(to) => settings.log_to = log::changed(settings.log_to.take(), to),
         Change::Feed(true) => settings.pending_feed = !settings.feed,
         Change::Feed(false) => return Err(invalid("a feed ends only with its bucket")),
-        Change::RevokeUrl(url) if settings.revoked_urls.contains(&url) => {}
-        Change::RevokeUrl(url) => settings.revoked_urls.push(url),
+        Change::RevokeUrl(_) => {
+            return Err(invalid("a revocation shares no commit with other changes"));
+        }
     }
     Ok(())
 }
@@ -336,7 +358,7 @@ async fn copy_to_map(
         }
         Ok(map)
     };
-    policy::edit(catalog, MAX_POLICY_BYTES, edit).await.map(drop)
+    policy::edit(catalog, edit).await.map(drop)
 }
 
 async fn has_rules(catalog: &Catalog, bucket: BucketName<'_>) -> Result<bool, Error> {

@@ -78,7 +78,12 @@ impl ByPrefixUrl {
             ));
         }
         if account.key.secret_key != self.account.key.secret_key
-            || account.settings(self.url.bucket()).await?.revoked_urls.contains(&self.url.id())
+            || account
+                .settings(self.url.bucket())
+                .await?
+                .revoked_urls
+                .read()
+                .contains(self.url.id())
         {
             return Err(s3_error!(AccessDenied, "The URL has been revoked."));
         }

@@ -301,7 +301,8 @@ impl Account {
         if !is_bucket_name(bucket) {
             return Err(s3_error!(InvalidBucketName));
         }
-        let fetch = async || self.clients.lease()?.bucket_settings(bucket).await;
+        let fetch =
+            |urls| async move { self.clients.lease()?.bucket_settings_after(bucket, urls).await };
         self.settings.get(bucket, fetch).await.map_err(to_s3)
     }
 

@@ -55,6 +55,7 @@ mod query;
 mod receipts;
 mod resign;
 mod retries;
+mod revoked_urls;
 mod server;
 mod settings;
 mod setup_error;

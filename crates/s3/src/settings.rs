@@ -4,15 +4,16 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use keelhaul_client::{BucketInfo, BucketSettings, ErrorKind, Result};
+use keelhaul_client::{BucketInfo, BucketSettings, ErrorKind, Result, UrlCursor};
 use keelhaul_model::limits::SETTINGS_LEASE;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use s3s::dto::CORSConfiguration;
 use s3s::xml;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::policy::Policy;
+use crate::revoked_urls::{self, RevokedUrls};
 
 // The names of the front's documents. Each holds what S3's call for that setting takes.
 pub(crate) const ACL: &str = "s3:acl";
@@ -26,7 +27,7 @@ pub(crate) struct Settings {
     /// An earlier release has stored the ACL `public-read`, which opens nothing.
     has_stale_acl: bool,
     pub(crate) cors: CORSConfiguration,
-    pub(crate) revoked_urls: HashSet<u64>,
+    pub(crate) revoked_urls: Arc<RwLock<RevokedUrls>>,
     /// Whether versioning has ever been on.
     pub(crate) has_versions: bool,
     pub(crate) has_object_lock: bool,
@@ -35,14 +36,14 @@ pub(crate) struct Settings {
 }
 
 impl Settings {
-    fn new(bucket: &str, stored: &BucketSettings) -> Self {
+    fn new(bucket: &str, stored: &BucketSettings, revoked_urls: Arc<RwLock<RevokedUrls>>) -> Self {
         let document = |name| stored.documents.get(name).map(Vec::as_slice);
         let policy = document(POLICY).and_then(|json| Policy::parse(bucket, json).ok());
         Self {
             policy: policy.unwrap_or_default(),
             has_stale_acl: document(ACL).is_some(),
             cors: document(CORS).and_then(from_xml).unwrap_or_default(),
-            revoked_urls: stored.revoked_urls.iter().map(|url| url.id).collect(),
+            revoked_urls,
             has_encrypted_disks: stored.encrypted_disks,
             has_versions: stored.versioning.or(stored.pending_versioning).is_some(),
             has_log: stored.log_to.is_some(),
@@ -55,6 +56,7 @@ impl Settings {
 #[derive(Default)]
 pub(crate) struct SettingsCache {
     settings: Leases<Settings>,
+    revoked_urls: revoked_urls::Copies,
     /// Its one entry is the names of all the buckets.
     listing: Leases<HashSet<String>>,
     /// Those names when they were last listed, however long ago.
@@ -67,10 +69,11 @@ impl SettingsCache {
     pub(crate) async fn get<F: Future<Output = Result<BucketSettings>>>(
         &self,
         bucket: &str,
-        fetch: impl Fn() -> F,
+        fetch: impl Fn(UrlCursor) -> F,
     ) -> Result<Arc<Settings>> {
         let read = || {
-            let settings = fetch().map_ok(|stored| Settings::new(bucket, &stored));
+            let settings = self.revoked_urls.read(bucket, &fetch);
+            let settings = settings.map_ok(|(stored, urls)| Settings::new(bucket, &stored, urls));
             settings.inspect_ok(|it| self.warn_of_acl(bucket, it))
         };
         let (asked, lease) = (Instant::now(), self.settings.lease(bucket, None));

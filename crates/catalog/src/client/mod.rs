@@ -26,6 +26,7 @@ pub(crate) mod purge;
 mod refusals;
 pub(crate) mod request;
 pub(crate) mod revocation;
+pub(crate) mod revoked_urls;
 pub(crate) mod router;
 pub(crate) mod scanner;
 mod settings;

@@ -30,7 +30,7 @@ impl Buckets<'_> {
         }
     }
 
-    /// The bucket's documents, revoked URLs and lifecycle rules.
+    /// The bucket's documents, versioning and lifecycle rules.
     pub async fn settings(self, bucket: BucketName<'_>) -> Result<BucketSettings> {
         Ok(self.read_settings(bucket, Proof::Usual, &mut self.router.retry()).await?.0)
     }

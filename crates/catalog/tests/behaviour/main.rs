@@ -22,6 +22,7 @@ mod places;
 mod receipts;
 mod restores;
 mod revocations;
+mod revoked_urls;
 mod salvage;
 mod terms;
 mod uploads;

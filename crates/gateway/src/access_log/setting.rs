@@ -11,8 +11,9 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 
 use crate::call::{Answer, Call};
+use crate::policy::{MAX_TENANTS_BYTES, bytes_of, lifecycle_bytes};
 use crate::revoking;
-use crate::settings::{MAX_POLICY_BYTES, MAX_TENANT_RULE_BYTES};
+use crate::settings::MAX_TENANT_RULE_BYTES;
 use crate::validate::{self, invalid};
 
 /// It leaves room in a name for the bucket's, the times and the gateway's.
@@ -37,8 +38,9 @@ pub(crate) async fn check(call: Call<'_>, bucket: BucketName<'_>, to: &LogTo) ->
         others.filter(|it| it.tenant == bucket.tenant).map(Message::encoded_len).sum();
     if bucket.log_in(&map).is_none() {
         // With room for the names of the tenant and the bucket, and for the time.
-        let policy_bytes = map.policy.encoded_len() + to.encoded_len() + bucket.tenant.len() + 128;
-        validate::at_most("the policy", policy_bytes, MAX_POLICY_BYTES)?;
+        let own = to.encoded_len() + bucket.tenant.len() + 128;
+        let all = lifecycle_bytes(&map.policy) + bytes_of(&map.policy.access_logs) + own;
+        validate::at_most("the tenants' lifecycle rules and logs", all, MAX_TENANTS_BYTES)?;
     }
     validate::at_most("the tenant's list of logs", bytes + to.encoded_len(), MAX_TENANT_RULE_BYTES)
 }

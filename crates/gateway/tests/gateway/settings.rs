@@ -1,5 +1,8 @@
 //! Changes of a bucket's settings that come with an old revision.
 
+use std::collections::BTreeSet;
+
+use futures::{StreamExt, stream};
 use keelhaul_model::object::configure_bucket::{Change, Document};
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{BucketSettings, ConfigureBucket, RevokedUrl};
@@ -29,4 +32,28 @@ async fn o_120_a_url_is_revoked_whatever_has_changed_since_the_settings_were_rea
     let settings = configure(None, None).await.unwrap();
     assert_eq!(settings.revoked_urls, [url]);
     assert_eq!(Vec::from_iter(settings.documents.keys()), ["first"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_126_more_urls_can_be_revoked_than_fit_in_the_settings_and_a_read_with_no_cursor_has_all()
+{
+    const URLS: u64 = 4000;
+    let (_cluster, peer) = Cluster::start(Plan::default()).await;
+    let configure = async |request| {
+        let request = ConfigureBucket { bucket: BUCKET.into(), ..request };
+        BucketSettings::decode(peer.page(Operation::ConfigureBucket(request)).await.unwrap())
+            .unwrap()
+    };
+    let revoke = |id| {
+        let change = Some(Change::RevokeUrl(RevokedUrl { id, expires: u64::MAX }));
+        configure(ConfigureBucket { revision: Some(0), change, ..<_>::default() })
+    };
+    stream::iter(1..=URLS).map(revoke).buffer_unordered(200).count().await;
+    let all = configure(ConfigureBucket::default()).await;
+    assert_eq!(BTreeSet::from_iter(all.revoked_urls.iter().map(|url| url.id)).len() as u64, URLS);
+    let first =
+        configure(ConfigureBucket { urls_after: Some(<_>::default()), ..<_>::default() }).await;
+    let rest = configure(ConfigureBucket { urls_after: first.urls_next, ..<_>::default() }).await;
+    assert_eq!((first.more_urls, rest.more_urls), (true, false));
+    assert_eq!([first.revoked_urls, rest.revoked_urls].concat(), all.revoked_urls);
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use keelhaul_model::chunk::{Chunk, Layout, UploadId};
-use keelhaul_model::object::{Condition, Edit, Metadata, Retention, Tag};
+use keelhaul_model::object::{Condition, Edit, Metadata, Retention, RevokedUrl, Tag};
 use keelhaul_model::{BucketId, Epoch, Stamp};
 use prost::{Message, Oneof};
 
@@ -34,7 +34,7 @@ pub struct Command {
     pub revoked_in: Option<u64>,
     #[prost(
         oneof = "Action",
-        tags = "4, 5, 6, 7, 8, 9, 10, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 26, 30, 40, 41, 42, 50"
+        tags = "4, 5, 6, 7, 8, 9, 10, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 24, 26, 30, 40, 41, 42, 50, 51"
     )]
     pub action: Option<Action>,
 }
@@ -61,6 +61,8 @@ pub enum Action {
     NoteRefusal(NoteRefusal),
     #[prost(message, tag = "50")]
     Adopt(Terms),
+    #[prost(message, tag = "51")]
+    RevokeUrl(RevokeUrl),
 
     #[prost(message, tag = "13")]
     Suspect(Suspect),
@@ -110,6 +112,7 @@ impl Action {
             }
             Self::Write(_) | Self::CreateMultipart(_) | Self::AbortMultipart(_) => true,
             Self::Swap(_) | Self::CreateBucket(_) | Self::BeginBucketDelete(_) => true,
+            Self::RevokeUrl(_) => true,
             _ => false,
         }
     }
@@ -125,6 +128,19 @@ pub struct NoteRefusal {
     pub object: String,
     #[prost(message, required, tag = "3")]
     pub key: WriteKey,
+}
+
+/// Adds a row to a bucket's log of revoked URLs.
+#[derive(Clone, PartialEq, Message)]
+pub struct RevokeUrl {
+    /// The tuple of its tenant and its name.
+    #[prost(bytes = "bytes", tag = "1")]
+    pub bucket: Bytes,
+    #[prost(message, required, tag = "2")]
+    pub url: RevokedUrl,
+    /// Earlier rows, which are no longer needed.
+    #[prost(message, repeated, tag = "3")]
+    pub expired: Vec<Entry>,
 }
 
 /// One step of a put, a copy, a delete, a part or a completion.

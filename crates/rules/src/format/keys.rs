@@ -127,6 +127,10 @@ pub enum Space {
     Settings = b'S',
     /// By tenant, name and route: how far a mirror into the bucket has got.
     Place = b'P',
+    /// By tenant and name: where the bucket's log of revoked URLs ends.
+    UrlLog = b'V',
+    /// See [`revoked_url`].
+    RevokedUrl = b'W',
     /// By tenant, name and the digest of the idempotency key.
     BucketReceipt = b'R',
     /// By tenant and a number: see [`refusal`].
@@ -205,6 +209,11 @@ pub fn refusal(bucket: &[u8], write: Option<(&str, &[u8])>) -> Bytes {
 /// The key under which the root keeps the [`tuple()`] of the bucket that has this id, if it does.
 pub fn bucket_name(bucket_id: BucketId) -> Bytes {
     Space::BucketId.key(&bucket_id.0.to_be_bytes())
+}
+
+/// The key of the revocation that has this number in the log of the bucket with this [`tuple()`].
+pub fn revoked_url(bucket: &[u8], number: u64) -> Bytes {
+    Space::RevokedUrl.suffixed(bucket, &number.to_be_bytes())
 }
 
 /// The tenant and the name in a bucket's [`tuple()`].

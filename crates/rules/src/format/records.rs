@@ -585,6 +585,17 @@ impl BucketState {
     }
 }
 
+/// The end of a bucket's log of revoked URLs.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct UrlLog {
+    /// The number of its last row. That is at least the row's date, so a root that has lost writes uses none again.
+    #[prost(uint64, tag = "1")]
+    pub last: u64,
+    /// How many of the last rows were added while the shard was full.
+    #[prost(uint32, tag = "2")]
+    pub overdraft: u32,
+}
+
 /// One change in a bucket's feed.
 #[derive(Clone, PartialEq, Message)]
 #[prost(prost_path = "keelhaul_model::proto")]

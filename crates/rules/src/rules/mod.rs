@@ -17,6 +17,7 @@ mod multipart;
 mod purge;
 mod retention;
 mod revise;
+mod revoked_urls;
 mod swap;
 mod terms;
 mod versions;
@@ -100,6 +101,7 @@ fn apply(view: &mut View<'_>, action: Action) -> Result<Reply> {
         Action::DecideBucketDelete(decide) => buckets::decide_delete(view, decide),
         Action::NoteRefusal(note) => buckets::note_refusal(view, &note),
         Action::Adopt(terms) => terms::adopt(view, terms),
+        Action::RevokeUrl(revoke) => revoked_urls::revoke(view, revoke),
         Action::Suspect(suspect) => Ok(collect::suspect(view, &suspect)),
         Action::Collect(collect) => collect::collect(view, collect),
         Action::RenewVersion(renew) => collect::renew_version(view, &renew),

@@ -1,17 +1,17 @@
 //! The buckets of a backup, and their settings.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use keelhaul_model::BucketId;
 use keelhaul_model::mirror::{take_places, withdraw_claim};
-use keelhaul_model::object::{BucketSettings, MirrorPlace, Versioning};
+use keelhaul_model::object::{BucketSettings, MirrorPlace, RevokedUrl, Versioning};
 
 use super::file::Row;
 use super::restrictions::{narrow, stricter};
 use crate::Result;
-use crate::format::keys::Space;
-use crate::format::records::{Bucket, BucketState};
+use crate::format::keys::{self, Space};
+use crate::format::records::{Bucket, BucketState, UrlLog};
 use crate::format::{decode, encode};
 
 /// What a restored catalog is to know of each bucket. A name here is its tuple.
@@ -23,6 +23,8 @@ pub(super) struct Buckets {
     settings: BTreeMap<Bytes, BucketSettings>,
     /// By name and route.
     places: BTreeMap<Bytes, MirrorPlace>,
+    /// When each revoked URL expires, and its id.
+    revoked_urls: BTreeMap<Bytes, BTreeSet<(u64, u64)>>,
     /// The names that stood for two buckets while the backup ran, so that it may have objects of both.
     remade: Vec<Bytes>,
     /// What every range is to know.
@@ -31,8 +33,14 @@ pub(super) struct Buckets {
 
 impl Buckets {
     /// The spaces of the root that [`rows`](Self::rows) fills, in the order in which they must be observed.
-    pub(super) const SPACES: [Space; 4] =
-        [Space::Bucket, Space::FormerBucket, Space::Settings, Space::Place];
+    pub(super) const SPACES: [Space; 6] = [
+        Space::Bucket,
+        Space::FormerBucket,
+        Space::Settings,
+        Space::Place,
+        Space::UrlLog,
+        Space::RevokedUrl,
+    ];
 
     /// Takes note of a backup's next row.
     pub(super) fn observe(&mut self, key: &Bytes, value: &Bytes) -> Result<()> {
@@ -51,12 +59,15 @@ impl Buckets {
         } else if key[0] == Space::Settings as u8 {
             let mut settings: BucketSettings = decode(value)?;
             take_places(&mut settings).into_iter().for_each(|it| self.add_place(&name, it));
+            settings.revoked_urls.drain(..).for_each(|url| self.add_url(name.clone(), url));
             let id = self.current.get(&name).map(|it| it.id);
             self.offer(id, settings.revision, settings.pending_versioning.or(settings.versioning));
             self.settings.insert(name, settings);
         } else if key[0] == Space::Place as u8 {
             let place: MirrorPlace = decode(value)?;
             self.add_place(&name[..name.len().saturating_sub(place.route.len())], place);
+        } else if key[0] == Space::RevokedUrl as u8 {
+            self.add_url(name.slice(..name.len().saturating_sub(size_of::<u64>())), decode(value)?);
         } else if key[0] == Space::BucketState as u8 {
             // A salvage has these, since the root may have lost a lock that a range still has.
             let BucketState { revision, versioning, .. } = decode(value)?;
@@ -64,6 +75,10 @@ impl Buckets {
             self.offer(id, revision, versioning);
         }
         Ok(())
+    }
+
+    fn add_url(&mut self, name: Bytes, url: RevokedUrl) {
+        self.revoked_urls.entry(name).or_default().insert((url.expires, url.id));
     }
 
     fn add_place(&mut self, name: &[u8], place: MirrorPlace) {
@@ -85,10 +100,8 @@ impl Buckets {
         for (name, settings) in &mut self.settings {
             narrow(settings, later.settings.get(name));
         }
-        for (name, settings) in &later.settings {
-            let urls = &mut self.settings.entry(name.clone()).or_default().revoked_urls;
-            let new = Vec::from_iter(settings.revoked_urls.iter().filter(|it| !urls.contains(it)));
-            urls.extend(new);
+        for (name, urls) in &later.revoked_urls {
+            self.revoked_urls.entry(name.clone()).or_default().extend(urls);
         }
         for (name, bucket) in &self.current {
             let same = later.current.get(name).filter(|it| it.created_ms == bucket.created_ms);
@@ -124,14 +137,23 @@ impl Buckets {
             .into_iter()
             .map(|(name, it)| row(Space::Settings, &name, encode(&self.settle(&name, it))));
         let places = self.places.iter().map(|it| row(Space::Place, it.0, encode(it.1)));
-        current.chain(former).chain(settings).chain(places).collect()
+        let log = |(name, urls): (_, &BTreeSet<_>)| {
+            row(Space::UrlLog, name, encode(&UrlLog { last: urls.len() as u64, overdraft: 0 }))
+        };
+        let logs = self.revoked_urls.iter().map(log);
+        let urls = self.revoked_urls.iter().flat_map(|(name, urls)| {
+            (1..).zip(urls).map(|(number, &(expires, id))| {
+                let value = encode(&RevokedUrl { id, expires });
+                Row { key: keys::revoked_url(name, number), value, age_ms: 0 }
+            })
+        });
+        current.chain(former).chain(settings).chain(places).chain(logs).chain(urls).collect()
     }
 
     fn settle(&self, name: &Bytes, mut settings: BucketSettings) -> BucketSettings {
         let Some(bucket) = self.current.get(name) else {
             // As when a bucket is deleted: a later one of this name is private and expires nothing.
-            let BucketSettings { revision, revoked_urls, .. } = settings;
-            return BucketSettings { revision, revoked_urls, ..BucketSettings::default() };
+            return BucketSettings { revision: settings.revision, ..BucketSettings::default() };
         };
         if self.remade.contains(name) {
             narrow(&mut settings, None);

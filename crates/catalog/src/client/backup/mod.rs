@@ -80,6 +80,8 @@ pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, Bac
     })
     .await?;
     copy_space(router, Space::Place, &mut writer).await?;
+    // After the settings, from which they may have just been moved.
+    copy_space(router, Space::RevokedUrl, &mut writer).await?;
     // Last, so that it has every group that a record names.
     let mut map = ClusterMap::clone(&*router.maps.refresh().await?);
     map.keeper.restored = Some(Restored { backup_ms, audited: false });

@@ -319,7 +319,7 @@ fn after_restore(
         Ok(Some(format::encode(&Bucket { deleter: None, generation: 0, refused_ms: None, ..old })))
     } else if key[0] == Space::FormerBucket as u8 {
         Ok(Some(format::encode(&Bucket { refused_ms: None, ..format::decode(value)? })))
-    } else if [Space::Settings, Space::Place, Space::Shared].iter().any(|it| key[0] == *it as u8) {
+    } else if Buckets::SPACES.iter().chain([&Space::Shared]).any(|it| key[0] == *it as u8) {
         Ok(Some(value.clone()))
     } else {
         Ok(None)
