@@ -12,3 +12,4 @@ mod neighbours;
 mod notes;
 mod overrides;
 mod scene;
+mod unfinished;
