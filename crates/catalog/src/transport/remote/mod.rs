@@ -45,18 +45,41 @@ const SCANS: Limits = Limits { batches: 8, operations: 8, must_grow: false };
 /// A batch that finds the leader idle becomes a log entry, which costs every member a sync.
 const COMMANDS: Limits = Limits { batches: 4, operations: 128, must_grow: true };
 
-/// The most that a process's connections to the catalog may hold. It is apart from the budget for
-/// streams, so that streams which have used up theirs can still commit, and so free it.
+/// The most that a process's connections to [`SHARDS_PER_BUDGET`] shards may hold. It is apart from the budget
+/// for streams, so that streams which have used up theirs can still commit, and so free it.
 const BUDGET_BYTES: u64 = 64 << 20;
+
+/// A budget has room for the idle links to about 360 members. With five in a shard, these take under half.
+const SHARDS_PER_BUDGET: usize = 32;
 
 /// The shards of one cluster.
 pub struct Remote {
+    /// The root's.
     dialer: Dialer,
+    budgets: Mutex<Budgets>,
     timings: Timings,
     /// Where the root is by the config, and by the map.
     root_addresses: Mutex<[Vec<String>; 2]>,
     root: Arc<Root>,
     others: Mutex<HashMap<ShardId, Arc<Shard>>>,
+}
+
+/// Gives each shard a budget, which it shares with few enough others.
+#[derive(Default)]
+struct Budgets {
+    latest: Option<Budget>,
+    by_shard: HashMap<ShardId, Budget>,
+}
+
+impl Budgets {
+    fn of(&mut self, shard: ShardId) -> Budget {
+        let is_first_of_next = self.by_shard.len().is_multiple_of(SHARDS_PER_BUDGET);
+        let budget = self.by_shard.entry(shard).or_insert_with(|| {
+            self.latest.take_if(|_| is_first_of_next);
+            self.latest.get_or_insert_with(|| Budget::new(BUDGET_BYTES)).clone()
+        });
+        budget.clone()
+    }
 }
 
 impl Remote {
@@ -65,13 +88,21 @@ impl Remote {
     /// The root shard is sought at the `configured` addresses, and also wherever the map says. With the map
     /// alone, a mistake in it could never be put right.
     pub fn new(configured: Vec<String>, tls: &rustls::ClientConfig) -> Self {
-        let (tls, budget) = (Arc::new(tls.clone()), Budget::new(BUDGET_BYTES));
+        let mut budgets = Budgets::default();
+        let (tls, budget) = (Arc::new(tls.clone()), budgets.of(ROOT));
         let dialer = Dialer { tls, budget, config: protocol::transport() };
         let timings = Timings::default();
         let members = Members::new(ROOT, &configured, dialer.clone(), Memory::default());
         let root = Arc::new(Root(Shard::new(members, &timings).into()));
         let root_addresses = Mutex::new([configured, Vec::new()]);
-        Self { dialer, timings, root_addresses, root, others: Mutex::default() }
+        Self {
+            dialer,
+            budgets: budgets.into(),
+            timings,
+            root_addresses,
+            root,
+            others: Mutex::default(),
+        }
     }
 
     fn move_root(&self, change: impl FnOnce(&mut [Vec<String>; 2])) {
@@ -94,7 +125,8 @@ impl Remote {
             return known.clone();
         }
         let memory = others.get(&shard.id).map(|it| it.members.memory.clone()).unwrap_or_default();
-        let members = Members::new(shard.id, &shard.endpoints, self.dialer.clone(), memory);
+        let dialer = Dialer { budget: self.budgets.lock().of(shard.id), ..self.dialer.clone() };
+        let members = Members::new(shard.id, &shard.endpoints, dialer, memory);
         let client = Shard::new(members, &self.timings);
         others.insert(shard.id, client.clone());
         client
@@ -391,5 +423,22 @@ impl Kind for Executor {
     ) -> Result<Vec<Bytes>, Fault> {
         let operation = Some(Operation::Execute(Execute { commands }));
         Ok(self.members.send(route.member, &Request { operation, ..request }).await?.answers)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_memory_for_links_grows_with_the_shards() {
+        let mut budgets = Budgets::default();
+        let links = (0..128).chain(0..128).map(|id| {
+            budgets
+                .of(ShardId(id))
+                .try_charge(BUDGET_BYTES / 100)
+                .expect("room for a shard's links")
+        });
+        assert_eq!(Vec::from_iter(links).len(), 256);
     }
 }
