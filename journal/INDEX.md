@@ -6,7 +6,10 @@
 
 - [What the fixes to the known bugs cost](cost-of-the-fixes.md).
 - [A download keeps its version](pinned-versions.md).
+- [A revocation is never refused for want of room](room-for-revocations.md).
+- [One command, and one routine, put a change in force](terms.md).
 - [A request passes through `s3s` twice: for its signature, and to be parsed](two-passes-through-s3s.md).
+- [An undo draws a number, and later versions carry it](undo-numbers.md).
 
 ### Clients and the S3 front
 

@@ -1,6 +1,6 @@
 # An undo replaced a write that was made while it ran
 
-**Status:** narrowed. A case is open.
+**Status:** fixed. The second case went with [numbers for undos](../undo-numbers.md).
 
 **Found by** independent tests of the fixes to undo.
 
@@ -16,11 +16,11 @@ does not spare the mistake just before it. A write within a round trip of the st
 an undo just afterwards skipped up to 449 of them. A version does not say whose clock dated it, so a fast gateway's own write from before the undo looks like a right one's from during it.
 That takes only one wrong clock and no second writer, so it was taken out.
 
-A number in each version that orders it among all of its range's writes would need no clock. It is a new stored format, and was not built.
+A number in each version that orders it among all of its range's writes would need no clock. A cheaper form of that was built later.
 
 **Cost.** If the writer's gateway is ahead of the undo's, an undo that follows within that time can report the name as written meanwhile. It works when it is repeated.
 
 **Tests.** `v_d_an_undo_spares_a_write_that_comes_before_its_first_page`, `TestAnUndoSparesWhatWasWrittenSinceItBegan` and
-`o_137_an_undo_through_a_gateway_whose_clock_is_wrong_does_not_spare_the_mistake`. [The script](../../testing/known-bugs/guarantees/undo-by-a-fast-clock-replaces-a-newer-write.py) of what is left is expected to fail.
+`o_137_an_undo_through_a_gateway_whose_clock_is_wrong_does_not_spare_the_mistake`.
 
 **Topic:** In the clients and commands.

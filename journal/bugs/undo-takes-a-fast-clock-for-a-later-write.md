@@ -11,6 +11,6 @@ Any other date after the start spares its name as before, since it may be true.
 
 **Cost.** None.
 
-**Test.** `o_137_an_undo_refuses_a_time_on_which_a_gateway_and_a_shard_disagree` and `TestAnUndoDoesNotTakeAFastClockForALaterWrite`.
+**Test.** `o_137_an_undo_refuses_a_time_on_which_a_gateway_and_a_shard_disagree` and `TestAnUndoDoesNotTakeAFastClockForALaterWriteOrASlowOneForAnEarlier`. Later pages [now go by a number](../undo-numbers.md).
 
 **Topic:** In the clients and commands.

@@ -16,8 +16,7 @@ import (
 const (
 	// parallelSets share their shards' syncs, so many cost little more than one.
 	parallelSets = 256
-	// plannedNames are listed before any is changed. Until a name has been listed, only the gateways'
-	// clocks can show that it was written after the undo began.
+	// plannedNames are listed before any is changed.
 	plannedNames = 1 << 20
 	// slowPage is when a first page may have been held up on its way, so the gateway's clock is read again.
 	slowPage = 100 * time.Millisecond
@@ -77,15 +76,15 @@ func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOpt
 		return refuse(ErrInvalid, "the bucket keeps no old versions; an undo needs that turned on")
 	}
 	asked := time.Now()
-	for page, err := range c.versionPages(ctx, bucket, name, !u.Prefix) {
-		took := time.Since(asked)
+	// One name's latest is on the first page.
+	for page, err := range c.versionPages(ctx, bucket, name, !u.Prefix, u.Prefix && !u.DryRun) {
 		if err == nil && u.beganMs == 0 {
 			err = u.dateStart(ctx, name, page, began, asked)
 		}
 		if err != nil {
 			return u.counts, err
 		}
-		if doubt := u.plan(page, took); doubt != "" {
+		if doubt := u.plan(page); doubt != "" {
 			_, err := refuse(ErrInvalid, doubt)
 			return u.counts, err
 		}
@@ -98,7 +97,6 @@ func (c *Client) Undo(ctx context.Context, bucket, name string, options *UndoOpt
 		if isLast {
 			break
 		}
-		asked = time.Now()
 	}
 	if u.Version != 0 && len(u.counts) == 0 {
 		return refuse(ErrVersionGone, "the name has no such version")
@@ -118,6 +116,10 @@ type undo struct {
 	steps  []undoStep
 	// beganMs is the gateway's clock when the undo began, or a little later.
 	beganMs uint64
+	// endedMs is the same when the first page came.
+	endedMs uint64
+	// number tells, with no clock, what was written since that page was read. It is 0 if none was drawn.
+	number uint64
 	// hasListed says that a page has been planned.
 	hasListed bool
 	// name is being listed. latest is its object or marker, until the wanted version has been found.
@@ -143,12 +145,13 @@ type undoStep struct {
 	isCopy bool
 }
 
-// dateStart finds beganMs by the first page, which has just come.
+// dateStart notes when the undo began, by the first page, which has just come.
 func (u *undo) dateStart(ctx context.Context, name string, page *pb.VersionPage, began, asked time.Time) error {
+	u.number, u.endedMs = page.UndoNumber, page.TimeMs+uint64(max(time.Since(asked), 0).Milliseconds())+1
 	startBy := func(page *pb.VersionPage) uint64 { return page.TimeMs - uint64(asked.Sub(began).Milliseconds()) }
 	if u.beganMs = startBy(page); time.Since(asked) > slowPage {
 		asked = time.Now()
-		for again, err := range u.client.versionPages(ctx, u.bucket, name, !u.Prefix) {
+		for again, err := range u.client.versionPages(ctx, u.bucket, name, !u.Prefix, false) {
 			if err == nil {
 				u.beganMs = min(u.beganMs, startBy(again))
 			}
@@ -159,7 +162,7 @@ func (u *undo) dateStart(ctx context.Context, name string, page *pb.VersionPage,
 }
 
 // plan stops, and says why, if two servers' clocks disagree on whether a version came before the time.
-func (u *undo) plan(page *pb.VersionPage, took time.Duration) (doubt string) {
+func (u *undo) plan(page *pb.VersionPage) (doubt string) {
 	defer func() { u.hasListed = true }()
 	if !u.hasListed && u.Ago != 0 {
 		u.Time = time.UnixMilli(int64(page.TimeMs)).Add(-u.Ago)
@@ -167,7 +170,7 @@ func (u *undo) plan(page *pb.VersionPage, took time.Duration) (doubt string) {
 	for _, entry := range page.Entries {
 		isLatest := entry.Name != u.name
 		if isLatest {
-			u.doubt, u.isNewer = "", u.isWrittenMeanwhile(entry.Object, page, took)
+			u.doubt, u.isNewer = "", u.isWrittenMeanwhile(entry)
 			u.putBack, u.isWritten = map[uint64]bool{}, entry.ReplacedMs == nil && !entry.Marker && entry.Object.GetRestoredFrom() == 0
 			if u.name, u.latest = entry.Name, entry.Object; entry.ReplacedMs != nil {
 				u.latest = &pb.ObjectInfo{}
@@ -203,14 +206,9 @@ func (u *undo) plan(page *pb.VersionPage, took time.Duration) (doubt string) {
 	return ""
 }
 
-// isWrittenMeanwhile goes by the clock of the page's gateway.
-func (u *undo) isWrittenMeanwhile(info *pb.ObjectInfo, page *pb.VersionPage, took time.Duration) bool {
-	dateMs := info.GetModifiedMs()
-	if dateMs <= page.TimeMs+uint64(took.Milliseconds())+1 {
-		return dateMs > u.beganMs
-	}
-	// A later date is that of a gateway whose clock is ahead.
-	return u.hasListed && cmp.Or(info.GetPast().GetCommittedMs(), dateMs) > u.beganMs
+func (u *undo) isWrittenMeanwhile(entry *pb.VersionEntry) bool {
+	dateMs := entry.Object.GetModifiedMs()
+	return u.number != 0 && entry.UndoNumber >= u.number || u.beganMs < dateMs && dateMs <= u.endedMs
 }
 
 func (u *undo) wants(entry *pb.VersionEntry) bool {

@@ -1,23 +1,22 @@
 package keelhaul
 
 import (
-	"cmp"
 	"testing"
 	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
-func TestAnUndoDoesNotTakeAFastClockForALaterWrite(t *testing.T) {
+func TestAnUndoDoesNotTakeAFastClockForALaterWriteOrASlowOneForAnEarlier(t *testing.T) {
 	for _, c := range []struct {
-		beganMs, committedMs uint64
-		want                 UndoOutcome
-	}{{0, 0, Restored}, {5000, 4000, Restored}, {5000, 5500, WrittenMeanwhile}} {
-		u := &undo{UndoOptions: UndoOptions{Version: 1}, beganMs: cmp.Or(c.beganMs, 6000), hasListed: c.beganMs != 0}
-		u.plan(&pb.VersionPage{TimeMs: 6000, Entries: []*pb.VersionEntry{
-			{Name: "a", Object: &pb.ObjectInfo{Version: 2, ModifiedMs: 30000, Past: &pb.Past{CommittedMs: &c.committedMs}}},
-			{Name: "a", Object: &pb.ObjectInfo{Version: 1}, ReplacedMs: new(uint64(30000))},
-		}}, 0)
+		own, number, modifiedMs uint64
+		want                    UndoOutcome
+	}{{0, 7, 30000, Restored}, {7, 6, 30000, Restored}, {7, 7, 30000, WrittenMeanwhile}, {7, 8, 1000, WrittenMeanwhile}} {
+		u := &undo{UndoOptions: UndoOptions{Version: 1}, beganMs: 5000, endedMs: 6000, number: c.own}
+		u.plan(&pb.VersionPage{Entries: []*pb.VersionEntry{
+			{Name: "a", Object: &pb.ObjectInfo{Version: 2, ModifiedMs: c.modifiedMs}, UndoNumber: c.number},
+			{Name: "a", Object: &pb.ObjectInfo{Version: 1}, ReplacedMs: &c.modifiedMs},
+		}})
 		if got := u.steps[0].Outcome; got != c.want {
 			t.Errorf("%v: %v", c, got)
 		}
@@ -38,7 +37,7 @@ func TestAnUndoSparesWhatWasWrittenSinceItBegan(t *testing.T) {
 		if err := u.dateStart(t.Context(), "a", page, asked.Add(-time.Second), asked); err != nil {
 			t.Fatal(err)
 		}
-		if u.plan(page, 0); u.steps[0].Outcome != c.want {
+		if u.plan(page); u.steps[0].Outcome != c.want {
 			t.Errorf("%v: %v", c, u.steps[0].Outcome)
 		}
 	}
@@ -62,7 +61,7 @@ func TestADoubtfulDateStopsAnUndoOnlyWhereItDecides(t *testing.T) {
 			page.Entries = append(page.Entries, &pb.VersionEntry{Name: "a", Object: info})
 		}
 		u := &undo{UndoOptions: UndoOptions{Time: time.UnixMilli(then)}}
-		if doubt := u.plan(page, 0); (doubt != "") != c.isRefused {
+		if doubt := u.plan(page); (doubt != "") != c.isRefused {
 			t.Errorf("%v: %q", c.dates, doubt)
 		}
 	}

@@ -30,7 +30,7 @@ type VersionInfo struct {
 func (c *Client) Versions(ctx context.Context, bucket string, options *VersionsOptions) iter.Seq2[VersionInfo, error] {
 	options = orDefault(options)
 	return func(yield func(VersionInfo, error) bool) {
-		for page, err := range c.versionPages(ctx, bucket, options.Prefix, options.Exact) {
+		for page, err := range c.versionPages(ctx, bucket, options.Prefix, options.Exact, false) {
 			if err != nil {
 				yield(VersionInfo{}, err)
 				return
@@ -48,10 +48,10 @@ func (c *Client) Versions(ctx context.Context, bucket string, options *VersionsO
 	}
 }
 
-func (c *Client) versionPages(ctx context.Context, bucket, prefix string, exact bool) iter.Seq2[*pb.VersionPage, error] {
+func (c *Client) versionPages(ctx context.Context, bucket, prefix string, exact, beginsUndo bool) iter.Seq2[*pb.VersionPage, error] {
 	return func(yield func(*pb.VersionPage, error) bool) {
 		for cursor := []byte(nil); ; {
-			list := &pb.ListVersions{List: &pb.List{Bucket: bucket, Prefix: prefix, Cursor: cursor}, Exact: exact}
+			list := &pb.ListVersions{List: &pb.List{Bucket: bucket, Prefix: prefix, Cursor: cursor}, Exact: exact, BeginsUndo: beginsUndo && cursor == nil}
 			request, page := &pb.Request{Operation: &pb.Request_ListVersions{ListVersions: list}}, &pb.VersionPage{}
 			err := c.begin(ctx, "list versions", bucket, prefix, request).fetch(func(body []byte) error { return decode(body, page) })
 			if cursor = page.Next; !yield(page, err) || err != nil || len(cursor) == 0 {

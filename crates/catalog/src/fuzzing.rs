@@ -101,7 +101,8 @@ fn reread<T: Message + Default + PartialEq>(bytes: &Bytes) -> Option<T> {
 /// No cursor may lead a list to a name before its prefix, or into another bucket.
 pub fn cursor(input: &[u8]) {
     let Ok(request) = List::decode(input) else { return };
-    let of_versions = ListVersions { list: Some(request.clone()), exact: false, after_id: Some(1) };
+    let of_versions =
+        ListVersions { list: Some(request.clone()), after_id: Some(1), ..ListVersions::default() };
     let starts = [list::first_name(&request), versions::start_of(&of_versions).map(|it| it.0)];
     for from in starts.into_iter().flatten() {
         let start = keys::name_prefix(3, keelhaul_model::BucketId(7), &from);

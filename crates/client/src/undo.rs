@@ -19,8 +19,7 @@ use crate::{
 /// Sets in flight. They share their shards' syncs, so many cost little more than one.
 const PARALLEL_SETS: usize = 256;
 
-/// So many names are planned before any is changed, at about 100 bytes each. Until a name has been
-/// listed, only the gateways' clocks can show that it was written after the undo began.
+/// So many names are planned before any is changed, at about 100 bytes each.
 const PLANNED_NAMES: usize = 1 << 20;
 
 /// A first page that takes longer may have been held up on its way to the gateway, whose clock is then read again.
@@ -124,21 +123,20 @@ fn spared(name: &str) -> Error {
     Error::new(ErrorKind::ConditionFailed, reason)
 }
 
-/// The time from an undo's start until a page of its list came, by the clock of that page's gateway.
+/// Tells which versions were written after an undo began.
+#[derive(Clone, Copy)]
 struct Meanwhile {
+    /// The time until its first page came, by the clock of that page's gateway.
     began_ms: u64,
     ended_ms: u64,
-    is_first_page: bool,
+    /// No clock is needed for what was written since that page was read. It is 0 if none was drawn.
+    undo_number: u64,
 }
 
 impl Meanwhile {
-    fn has(&self, info: &ObjectInfo) -> bool {
-        if info.modified_ms <= self.ended_ms {
-            return info.modified_ms > self.began_ms;
-        }
-        // A later date is that of a gateway whose clock is ahead.
-        let committed_ms = info.past.as_ref().and_then(|it| it.committed_ms);
-        !self.is_first_page && committed_ms.unwrap_or(info.modified_ms) > self.began_ms
+    fn has(self, info: &ObjectInfo, undo_number: u64) -> bool {
+        (1..=undo_number).contains(&self.undo_number)
+            || self.began_ms < info.modified_ms && info.modified_ms <= self.ended_ms
     }
 }
 
@@ -190,8 +188,8 @@ struct Planner {
     first_entry: BoxStream<'static, Result<VersionPage>>,
     to: UndoTo,
     began: Instant,
-    /// The gateway's clock then, or a little later, once a page has shown it.
-    began_ms: Option<u64>,
+    /// Known from the first page on.
+    meanwhile: Option<Meanwhile>,
     /// The name whose versions are being listed.
     name: String,
     /// Its object or marker, until a step has been made for it or none is to be.
@@ -215,7 +213,7 @@ impl Planner {
         (options, began): (UndoOptions, Instant),
         overwritten: Arc<OnceLock<String>>,
     ) -> Result<Self> {
-        let UndoOptions { name: prefix, recursive, to, .. } = options;
+        let UndoOptions { name: prefix, recursive, to, dry_run } = options;
         if recursive && matches!(to, UndoTo::Version(_)) {
             return Err(Error::new(
                 ErrorKind::Invalid,
@@ -228,15 +226,17 @@ impl Planner {
             return Err(Error::new(ErrorKind::Invalid, reason));
         }
         let options = VersionOptions { prefix, exact: !recursive, ..VersionOptions::default() };
-        let first_entry =
-            client.version_pages(&bucket, VersionOptions { limit: 1, ..options.clone() }).boxed();
-        let pages = client.version_pages(&bucket, options).boxed().fuse();
+        let first_entry = client
+            .version_pages(&bucket, VersionOptions { limit: 1, ..options.clone() }, false)
+            .boxed();
+        // One name's latest is on the first page.
+        let pages = client.version_pages(&bucket, options, recursive && !dry_run).boxed().fuse();
         Ok(Self {
             pages,
             first_entry,
             to,
             began,
-            began_ms: None,
+            meanwhile: None,
             name: String::new(),
             latest: None,
             is_newer: false,
@@ -261,7 +261,7 @@ impl Planner {
             }
             for entry in page.entries {
                 self.expect_no_doubt(&entry)?;
-                steps.extend(self.consider(entry, &meanwhile));
+                steps.extend(self.consider(entry, meanwhile));
             }
             self.has_planned |= !steps.is_empty();
         }
@@ -273,21 +273,22 @@ impl Planner {
 
     /// For a page that has just come.
     async fn meanwhile(&mut self, page: &VersionPage, asked: Instant) -> Result<Meanwhile> {
-        let (took, is_first_page, began) = (asked.elapsed(), self.began_ms.is_none(), self.began);
+        if let Some(known) = self.meanwhile {
+            return Ok(known);
+        }
+        let (took, began) = (asked.elapsed(), self.began);
         let start_by = |page: &VersionPage, asked: Instant| {
             page.time_ms.saturating_sub(milliseconds(asked - began))
         };
-        let mut began_ms = self.began_ms.unwrap_or(start_by(page, asked));
-        if is_first_page
-            && took > SLOW_PAGE
+        let mut began_ms = start_by(page, asked);
+        if took > SLOW_PAGE
             && let asked = Instant::now()
             && let Some(again) = self.first_entry.try_next().await?
         {
             began_ms = began_ms.min(start_by(&again, asked));
         }
-        self.began_ms = Some(began_ms);
         let ended_ms = page.time_ms.saturating_add(milliseconds(took) + 1);
-        Ok(Meanwhile { began_ms, ended_ms, is_first_page })
+        Ok(*self.meanwhile.insert(Meanwhile { began_ms, ended_ms, undo_number: page.undo_number }))
     }
 
     /// Fails if what is to be done about a name depends on a date that is in doubt.
@@ -319,12 +320,12 @@ impl Planner {
     }
 
     /// The step for its name, if `entry` is the version to go back to.
-    fn consider(&mut self, entry: VersionEntry, meanwhile: &Meanwhile) -> Option<Step> {
-        let VersionEntry { name, object, marker, replaced_ms } = entry;
+    fn consider(&mut self, entry: VersionEntry, meanwhile: Meanwhile) -> Option<Step> {
+        let VersionEntry { name, object, marker, replaced_ms, undo_number } = entry;
         let info = object?;
         if name != self.name {
             self.name.clone_from(&name);
-            self.is_newer = meanwhile.has(&info);
+            self.is_newer = meanwhile.has(&info, undo_number);
             self.latest =
                 Some(if replaced_ms.is_none() { info.clone() } else { ObjectInfo::default() });
             let is_written = replaced_ms.is_none() && !marker && info.restored_from == 0;
@@ -355,5 +356,23 @@ impl Planner {
         };
         let undone = Undone { name, version: info.version, size: info.size, outcome };
         Some(Step { undone, latest: latest.version, is_copy: latest.restored_from == info.id() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn o_137_a_version_with_the_undos_number_is_later_whatever_its_date() {
+        let has = |own, modified_ms, undo_number| {
+            let meanwhile = Meanwhile { began_ms: 5000, ended_ms: 6000, undo_number: own };
+            meanwhile.has(&ObjectInfo { modified_ms, ..ObjectInfo::default() }, undo_number)
+        };
+        for modified_ms in [1000, 30_000] {
+            assert_eq!([0, 6, 7, 8].map(|it| has(7, modified_ms, it)), [false, false, true, true]);
+            assert!(!has(0, modified_ms, 7));
+        }
+        assert!(has(7, 5500, 6));
     }
 }

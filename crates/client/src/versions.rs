@@ -157,6 +157,15 @@ impl Client {
         bucket: &str,
         options: &VersionOptions,
     ) -> Result<VersionPage> {
+        self.version_page(bucket, options, false).await
+    }
+
+    async fn version_page(
+        &self,
+        bucket: &str,
+        options: &VersionOptions,
+        begins_undo: bool,
+    ) -> Result<VersionPage> {
         let request = |_| {
             let list = Some(object::List {
                 bucket: bucket.to_owned(),
@@ -167,7 +176,7 @@ impl Client {
                 cursor: options.cursor.to_vec(),
             });
             let VersionOptions { exact, after_id, .. } = *options;
-            Request::ListVersions(object::ListVersions { list, exact, after_id })
+            Request::ListVersions(object::ListVersions { list, exact, after_id, begins_undo })
         };
         Operation::read(self).call(request, Reply::Body, |_| None).await
     }
@@ -178,21 +187,28 @@ impl Client {
         bucket: &str,
         options: VersionOptions,
     ) -> impl Stream<Item = Result<VersionEntry>> + Send + use<> {
-        let pages = self.version_pages(bucket, options);
+        let pages = self.version_pages(bucket, options, false);
         pages.map_ok(|page| stream::iter(page.entries.into_iter().map(Ok))).try_flatten()
     }
 
+    /// If it `begins_undo`, the first page has a number for that.
     pub(crate) fn version_pages(
         &self,
         bucket: &str,
         options: VersionOptions,
+        begins_undo: bool,
     ) -> impl Stream<Item = Result<VersionPage>> + Send + use<> {
-        stream::try_unfold(Some((self.clone(), bucket.to_owned(), options)), |next| async {
-            let Some((client, bucket, options)) = next else { return Ok(None) };
-            let page = client.list_versions_page(&bucket, &options).await?;
-            let options = VersionOptions { cursor: page.next.clone().into(), ..options };
-            let next = (!page.next.is_empty()).then_some((client, bucket, options));
-            Ok(Some((page, next)))
-        })
+        stream::try_unfold(
+            Some((self.clone(), bucket.to_owned(), options)),
+            move |next| async move {
+                let Some((client, bucket, options)) = next else { return Ok(None) };
+                let page = client
+                    .version_page(&bucket, &options, begins_undo && options.cursor.is_empty())
+                    .await?;
+                let options = VersionOptions { cursor: page.next.clone().into(), ..options };
+                let next = (!page.next.is_empty()).then_some((client, bucket, options));
+                Ok(Some((page, next)))
+            },
+        )
     }
 }

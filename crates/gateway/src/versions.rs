@@ -47,11 +47,11 @@ pub(crate) async fn remove(call: Call<'_>, remove: RemoveVersion) -> Answer {
 
 pub(crate) async fn list(
     call: Call<'_>,
-    ListVersions { list, exact, after_id }: ListVersions,
+    ListVersions { list, exact, after_id, begins_undo }: ListVersions,
 ) -> Answer {
     let tenant = &call.session.pass.claims.tenant;
     names::send_page(call, list.unwrap_or_default(), |list| async move {
-        let request = ListVersions { list: Some(list), exact, after_id };
+        let request = ListVersions { list: Some(list), exact, after_id, begins_undo };
         Ok(call.catalog().objects().list_versions(tenant, &request).await?.encode_to_vec())
     })
     .await

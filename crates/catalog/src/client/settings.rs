@@ -6,13 +6,13 @@ use keelhaul_model::object::BucketSettings;
 use prost::Message;
 
 use super::buckets::{BucketName, Buckets};
-use super::router::Bounds;
+use super::router::{Bounds, Destination};
 use crate::format::commands::{Entry, Swap};
-use crate::format::keys::{self, Space};
-use crate::format::records::Bucket;
+use crate::format::keys::{self, LAST_UNDO_NUMBER, Space};
+use crate::format::records::{Bucket, Counter};
 use crate::format::terms::BucketTerms;
 use crate::shard::retry::Retry;
-use crate::transport::Proof;
+use crate::transport::{Proof, Query};
 use crate::{Error, Result, format};
 
 impl Buckets<'_> {
@@ -116,13 +116,34 @@ impl Buckets<'_> {
 
     /// Sees that no keeper goes on to delete by a rule which the bucket has lost by now (O-123).
     pub async fn fence_expiry(self, bucket: BucketName<'_>) -> Result<()> {
+        self.spread_if_any(bucket, BucketTerms { fences_expiry: true, ..BucketTerms::default() })
+            .await
+    }
+
+    /// Draws a number for an undo. Every version that was written before this call has a lower
+    /// [`undo_number`](keelhaul_model::object::VersionEntry::undo_number), and none that is written after it has.
+    pub(super) async fn begin_undo(self, bucket: BucketName<'_>) -> Result<u64> {
+        let retry = &mut self.router.retry();
+        let keys = |_: &_| Query::keys([LAST_UNDO_NUMBER]);
+        let (root, guard, mut answer) = self.router.read(Destination::Root, retry, keys).await?;
+        let value = answer.values.pop().flatten();
+        // A restore keeps the versions' numbers, and not the count.
+        let last = format::decode_value::<Counter>(&value)?.unwrap_or_default().value;
+        let undo_number = last.max(guard.restored.map_or(0, |it| it.origin)) + 1;
+        let checks = vec![Entry { key: LAST_UNDO_NUMBER, value }];
+        let writes = vec![Entry::new(LAST_UNDO_NUMBER, Some(&Counter { value: undo_number }))];
+        // If this is declined, another has drawn that number since this call began, and they can share it.
+        root.shard.swap(Swap { checks, writes, ..Swap::default() }, retry).await?;
+        self.spread_if_any(bucket, BucketTerms { undo_number, ..BucketTerms::default() }).await?;
+        Ok(undo_number)
+    }
+
+    /// Spreads `terms` with the bucket's present record, if it has one.
+    async fn spread_if_any(self, bucket: BucketName<'_>, terms: BucketTerms) -> Result<()> {
         let (root, retry) =
             (self.router.maps.root.shard.with(Proof::Confirmed), &mut self.router.retry());
         match root.get(Space::Bucket.key(&bucket.tuple()), retry).await? {
-            Some(record) => self
-                .spread(BucketTerms { record, fences_expiry: true, ..BucketTerms::default() })
-                .await
-                .map(drop),
+            Some(record) => self.spread(BucketTerms { record, ..terms }).await.map(drop),
             None => Ok(()),
         }
     }

@@ -192,6 +192,16 @@ impl Objects<'_> {
         let (list, retry) = (request.list.clone().unwrap_or_default(), &mut buckets.router.retry());
         let bucket = buckets.resolve(BucketName { tenant, name: &list.bucket }, retry).await?;
         let (from, below) = start_of(request)?;
+        let mut undo_number = 0;
+        if request.begins_undo {
+            let begun =
+                Box::pin(buckets.begin_undo(BucketName { tenant, name: &list.bucket })).await;
+            // A number that nobody gets changes nothing.
+            undo_number = begun.map_err(|error| match error {
+                Error::Unknown(reason) => Error::Unavailable(reason),
+                error => error,
+            })?;
+        }
         // What follows the name in the position just after that version's.
         let suffix =
             below.map_or(Vec::new(), |id| [&[0], &keys::kept_suffix(id)[..], &[0]].concat());
@@ -207,7 +217,7 @@ impl Objects<'_> {
             }
             (Some(from), _) => cursor(&from, 0),
         };
-        Ok(VersionPage { entries: page.entries, next, time_ms })
+        Ok(VersionPage { entries: page.entries, next, time_ms, undo_number })
     }
 
     /// The id of the version that answers to `number`, and its `version` if it is the latest. A write's
@@ -337,6 +347,7 @@ impl Listing for History {
                 name: keys::owner_at(at.as_bytes())?.name,
                 object: Some(ObjectInfo { metadata: None, ..record.info }),
                 marker: is_marker,
+                undo_number: record.undo_number,
                 replaced_ms: replaced.map(|it| it.date_ms),
             })
         });

@@ -25,6 +25,7 @@ mod revocations;
 mod revoked_urls;
 mod salvage;
 mod terms;
+mod undo_numbers;
 mod uploads;
 mod usage;
 mod versions;

@@ -12,14 +12,14 @@ use crate::harness::{BUCKET, Gateway, World, new_key};
 use crate::moves::{advance_to, begin, finish, names};
 use crate::salvage::{salvage, snapshot};
 
-const FOREVER: Versioning = Versioning {
+pub(crate) const FOREVER: Versioning = Versioning {
     keep_ms: Versioning::FOREVER,
     locked: false,
     suspended: false,
     retention_ms: None,
 };
 
-async fn configure(gateway: &Gateway, versioning: Versioning) {
+pub(crate) async fn configure(gateway: &Gateway, versioning: Versioning) {
     let mut settings = gateway.buckets().settings(BUCKET).await.unwrap();
     settings.pending_versioning = Some(versioning);
     gateway.buckets().replace_settings(BUCKET, settings).await.unwrap();
@@ -49,7 +49,7 @@ async fn all(gateway: &Gateway) -> Vec<String> {
     listed(gateway, ListVersions::default()).await
 }
 
-async fn restore(gateway: &Gateway, name: &str, id: u64) {
+pub(crate) async fn restore(gateway: &Gateway, name: &str, id: u64) {
     let edit = Edit { version_id: Some(id), ..Edit::default() };
     gateway
         .objects()
@@ -58,7 +58,7 @@ async fn restore(gateway: &Gateway, name: &str, id: u64) {
         .unwrap();
 }
 
-async fn remove(gateway: &Gateway, name: &str, id: u64) -> Result<bool, Error> {
+pub(crate) async fn remove(gateway: &Gateway, name: &str, id: u64) -> Result<bool, Error> {
     Ok(gateway.objects().remove_version(BUCKET, name, new_key(), id).await?.found)
 }
 

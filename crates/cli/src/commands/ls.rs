@@ -92,7 +92,7 @@ async fn list_versions(
 
 fn print_versions(entries: &[VersionEntry], json: bool) -> io::Result<()> {
     let mut out = BufWriter::new(output::Blocking(io::stdout().lock()));
-    for VersionEntry { name, object, marker, replaced_ms } in entries {
+    for VersionEntry { name, object, marker, replaced_ms, .. } in entries {
         match (object, json) {
             (Some(object), true) => {
                 let mut line = output::json(name, object);

@@ -66,6 +66,7 @@ pub const DRAFT_MAP: Bytes = Bytes::from_static(b"Mdraft");
 /// Stands in the way of a first map, while a backup is being restored.
 pub const RESTORING: Bytes = Bytes::from_static(b"Mrestoring");
 pub const LAST_BUCKET_ID: Bytes = Bytes::from_static(b"Mlast bucket id");
+pub const LAST_UNDO_NUMBER: Bytes = Bytes::from_static(b"Mlast undo number");
 /// The guard of the records that belong to no range.
 pub const ROOT_GUARD: Bytes = Bytes::from_static(b"Mguard");
 

@@ -72,6 +72,9 @@ pub struct Record {
     copied_from: u64,
     #[prost(bool, tag = "15")]
     passing: bool,
+    /// Its range's [`BucketState::undo_number`], when it became the latest.
+    #[prost(uint64, tag = "20")]
+    pub undo_number: u64,
 }
 
 impl Record {
@@ -93,6 +96,7 @@ impl Record {
             brief,
             date_offset_ms: date_ms.wrapping_sub(modified_ms).cast_signed(),
             shared: None,
+            undo_number: 0,
             live_id: receipt.live_id,
             terms: receipt.terms,
             passing: receipt.passing,
@@ -106,7 +110,8 @@ impl Record {
     }
 
     pub fn without_receipt(self) -> Self {
-        Self { layout: self.layout, shared: self.shared, ..Self::bare(self.info, self.stamp_ms) }
+        let Self { info, layout, stamp_ms, shared, undo_number, .. } = self;
+        Self { layout, shared, undo_number, ..Self::bare(info, stamp_ms) }
     }
 
     pub fn receipt(&self) -> Receipt {
@@ -564,6 +569,9 @@ pub struct BucketState {
     /// added (O-108).
     #[prost(uint64, tag = "8")]
     pub expiry_fence: u64,
+    /// Of the last undo that has begun in the bucket. It tells that undo which versions are later (O-137).
+    #[prost(uint64, tag = "9")]
+    pub undo_number: u64,
 }
 
 impl BucketState {

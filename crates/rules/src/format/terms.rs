@@ -43,6 +43,9 @@ pub struct BucketTerms {
     /// number. To raise it twice does no harm.
     #[prost(bool, tag = "5")]
     pub fences_expiry: bool,
+    /// For the state's [`undo_number`](super::records::BucketState::undo_number).
+    #[prost(uint64, tag = "6")]
+    pub undo_number: u64,
 }
 
 impl From<Bucket> for BucketTerms {

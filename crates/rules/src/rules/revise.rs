@@ -79,6 +79,7 @@ pub(super) fn set(
         let (Version(version), former_ms) = versions.advance(view, old)?;
         (info.version, new.stamp_ms) = (version, view.stamp_ms());
         info.follow(former_ms);
+        new.undo_number = bucket.undo_number;
         info.set_alias(alias);
     }
     new.info = info;
@@ -187,6 +188,7 @@ fn promote(
         Versions { at, versioning: bucket.versioning }.note(view, under_old_number)?;
     }
     next.record.info.renumber(Version(last).next().0);
+    next.record.undo_number = bucket.undo_number;
     if let Some(replaced) = next.replaced.take() {
         next.record.info.end_absence(replaced.date_ms, view.sent_ms);
     }

@@ -25,7 +25,8 @@ pub(super) fn adopt(view: &mut View<'_>, terms: Terms) -> Result<Reply> {
 }
 
 fn adopt_bucket(view: &mut View<'_>, terms: &BucketTerms) -> Result<bool> {
-    let BucketTerms { record, versioning, revision, adds_feed, fences_expiry } = *terms;
+    let BucketTerms { record, versioning, revision, adds_feed, fences_expiry, undo_number } =
+        *terms;
     let before = view.bucket_state(record.id, record.has_feed)?;
     let (mut state, mut generation) = (before, view.count(&view.generation_key(record.id))?);
 
@@ -62,6 +63,7 @@ fn adopt_bucket(view: &mut View<'_>, terms: &BucketTerms) -> Result<bool> {
             (state.versioning, state.revision) = (Some(versioning), revision);
         }
     }
+    state.undo_number = state.undo_number.max(undo_number);
     state.expiry_fence = state.expiry_fence.wrapping_add(fences_expiry.into());
 
     if state != before {

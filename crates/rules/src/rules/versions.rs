@@ -150,7 +150,8 @@ impl Versions<'_> {
             ..ObjectInfo::default()
         };
         info.follow(former_ms);
-        let record = Record::bare(info, view.stamp_ms());
+        let mut record = Record::bare(info, view.stamp_ms());
+        record.undo_number = view.bucket_state(self.at.bucket_id(), false)?.undo_number;
         view.put(self.at.marker(), &Kept { record, is_marker: true, replaced: None });
         Ok(version)
     }

@@ -241,6 +241,7 @@ fn store(
     let mut record = Record::new(&intent.key, &receipt, layout, metadata, tag);
     (record.info.retention_ms, record.info.past) = (versions.retention_ms(), view.new_past());
     record.info.follow(former_ms);
+    record.undo_number = state.bucket.undo_number;
     record.info.set_alias(intent.alias);
     let of_upload = upload.and_then(|it| retention::of_upload(view, &it));
     for asked in of_upload.iter().chain(intent.retention.as_deref()) {

@@ -174,7 +174,7 @@ pub(super) async fn list_object_versions(
     let next_version_id_marker = last.and_then(|it| Some(it.object.as_ref()?.id().to_string()));
 
     let (mut rows, mut folders) = (Vec::new(), Vec::new());
-    for VersionEntry { name, object, marker: is_marker, replaced_ms } in entries {
+    for VersionEntry { name, object, marker: is_marker, replaced_ms, .. } in entries {
         let key = Some(query.show(&name));
         let Some(object) = object else {
             folders.push(CommonPrefix { prefix: key });

@@ -181,7 +181,9 @@ type Welcome struct {
 	// Changes when the catalog is restored from a backup. Libraries put it in their keys (O-73).
 	Origin *uint64 `protobuf:"varint,10,opt,name=origin,proto3,oneof" json:"origin,omitempty"`
 	// The most streams that the gateway lets a connection have, or 0 if it does not say (O-2).
-	MaxStreams    uint32 `protobuf:"varint,11,opt,name=max_streams,json=maxStreams,proto3" json:"max_streams,omitempty"`
+	MaxStreams uint32 `protobuf:"varint,11,opt,name=max_streams,json=maxStreams,proto3" json:"max_streams,omitempty"`
+	// How much of `time_ms` is due to dates that the cluster skips (O-2).
+	SkippedMs     uint64 `protobuf:"varint,12,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -261,6 +263,13 @@ func (x *Welcome) GetOrigin() uint64 {
 func (x *Welcome) GetMaxStreams() uint32 {
 	if x != nil {
 		return x.MaxStreams
+	}
+	return 0
+}
+
+func (x *Welcome) GetSkippedMs() uint64 {
+	if x != nil {
+		return x.SkippedMs
 	}
 	return 0
 }
@@ -414,6 +423,7 @@ type Request struct {
 	//	*Request_ConfigureBucket
 	//	*Request_ReportRefusal
 	//	*Request_Probe
+	//	*Request_MirrorPlaces
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -720,6 +730,15 @@ func (x *Request) GetProbe() *Probe {
 	return nil
 }
 
+func (x *Request) GetMirrorPlaces() *MirrorPlaces {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_MirrorPlaces); ok {
+			return x.MirrorPlaces
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -832,6 +851,10 @@ type Request_Probe struct {
 	Probe *Probe `protobuf:"bytes,80,opt,name=probe,proto3,oneof"`
 }
 
+type Request_MirrorPlaces struct {
+	MirrorPlaces *MirrorPlaces `protobuf:"bytes,81,opt,name=mirror_places,json=mirrorPlaces,proto3,oneof"`
+}
+
 func (*Request_Put) isRequest_Operation() {}
 
 func (*Request_Get) isRequest_Operation() {}
@@ -885,6 +908,8 @@ func (*Request_ConfigureBucket) isRequest_Operation() {}
 func (*Request_ReportRefusal) isRequest_Operation() {}
 
 func (*Request_Probe) isRequest_Operation() {}
+
+func (*Request_MirrorPlaces) isRequest_Operation() {}
 
 // Makes a write take effect at most once. Scoped to (identity, bucket, name).
 type IdempotencyKey struct {
@@ -1272,7 +1297,7 @@ type ObjectInfo struct {
 	RestoredFrom uint64 `protobuf:"varint,10,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	// The date on which its retention ends, if a Retention has named one. It is only shown.
 	RetainUntilMs uint64 `protobuf:"varint,11,opt,name=retain_until_ms,json=retainUntilMs,proto3" json:"retain_until_ms,omitempty"`
-	// Only in the answer to a Copy: the id of the version that was copied, if that is `versioned`.
+	// Only in the answer to a Copy: the alias or the id of the version that was copied, if that is `versioned`.
 	CopiedFrom    uint64 `protobuf:"varint,12,opt,name=copied_from,json=copiedFrom,proto3" json:"copied_from,omitempty"`
 	Past          *Past  `protobuf:"bytes,13,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1408,7 +1433,11 @@ type Past struct {
 	// Oldest first. Beyond 32, the oldest are joined.
 	Absences []*Past_Absence `protobuf:"bytes,5,rep,name=absences,proto3" json:"absences,omitempty"`
 	// The shard's wall clock at its commit, if that was far from the gateway's, which is `modified_ms`.
-	CommittedMs   *uint64 `protobuf:"varint,4,opt,name=committed_ms,json=committedMs,proto3,oneof" json:"committed_ms,omitempty"`
+	CommittedMs *uint64 `protobuf:"varint,4,opt,name=committed_ms,json=committedMs,proto3,oneof" json:"committed_ms,omitempty"`
+	// The latest `modified_ms` of its name's earlier versions, unless that is of an earlier second than its own.
+	FormerMs *uint64 `protobuf:"varint,6,opt,name=former_ms,json=formerMs,proto3,oneof" json:"former_ms,omitempty"`
+	// One more number that it answers to, which the Copy that made it has chosen; or 0 (O-139).
+	Alias         uint64 `protobuf:"fixed64,7,opt,name=alias,proto3" json:"alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1460,6 +1489,20 @@ func (x *Past) GetAbsences() []*Past_Absence {
 func (x *Past) GetCommittedMs() uint64 {
 	if x != nil && x.CommittedMs != nil {
 		return *x.CommittedMs
+	}
+	return 0
+}
+
+func (x *Past) GetFormerMs() uint64 {
+	if x != nil && x.FormerMs != nil {
+		return *x.FormerMs
+	}
+	return 0
+}
+
+func (x *Past) GetAlias() uint64 {
+	if x != nil {
+		return x.Alias
 	}
 	return 0
 }
@@ -2539,7 +2582,9 @@ type Probed struct {
 	// How much of that is due to `raise_absences` and the like. The name's next version follows the rest.
 	RaisedBy uint64 `protobuf:"varint,3,opt,name=raised_by,json=raisedBy,proto3" json:"raised_by,omitempty"`
 	// Of `Probe.key`, without metadata.
-	Saved         *ObjectInfo `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saved *ObjectInfo `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
+	// The catalog shard that has the name now (O-110).
+	Shard         uint32 `protobuf:"varint,9,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2600,6 +2645,13 @@ func (x *Probed) GetSaved() *ObjectInfo {
 		return x.Saved
 	}
 	return nil
+}
+
+func (x *Probed) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
 }
 
 // Removes an object. The answer is Deleted.
@@ -3088,7 +3140,9 @@ type ListVersions struct {
 	// Only the name that equals the prefix.
 	Exact bool `protobuf:"varint,2,opt,name=exact,proto3" json:"exact,omitempty"`
 	// Also those versions of the name `start_after` whose ids are lower than this.
-	AfterId       *uint64 `protobuf:"varint,3,opt,name=after_id,json=afterId,proto3,oneof" json:"after_id,omitempty"`
+	AfterId *uint64 `protobuf:"varint,3,opt,name=after_id,json=afterId,proto3,oneof" json:"after_id,omitempty"`
+	// First draw a number for an undo that begins now (O-137).
+	BeginsUndo    bool `protobuf:"varint,4,opt,name=begins_undo,json=beginsUndo,proto3" json:"begins_undo,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3144,6 +3198,13 @@ func (x *ListVersions) GetAfterId() uint64 {
 	return 0
 }
 
+func (x *ListVersions) GetBeginsUndo() bool {
+	if x != nil {
+		return x.BeginsUndo
+	}
+	return false
+}
+
 // A version, a delete marker, or with no `object`, a prefix that several names share.
 type VersionEntry struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -3151,7 +3212,9 @@ type VersionEntry struct {
 	Object *ObjectInfo            `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
 	Marker bool                   `protobuf:"varint,3,opt,name=marker,proto3" json:"marker,omitempty"`
 	// When it stopped being the name's latest, by a gateway's clock. Absent if it still is.
-	ReplacedMs    *uint64 `protobuf:"varint,4,opt,name=replaced_ms,json=replacedMs,proto3,oneof" json:"replaced_ms,omitempty"`
+	ReplacedMs *uint64 `protobuf:"varint,4,opt,name=replaced_ms,json=replacedMs,proto3,oneof" json:"replaced_ms,omitempty"`
+	// Of the last undo in its bucket that had begun when it became the latest, or 0.
+	UndoNumber    uint64 `protobuf:"varint,5,opt,name=undo_number,json=undoNumber,proto3" json:"undo_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3214,6 +3277,13 @@ func (x *VersionEntry) GetReplacedMs() uint64 {
 	return 0
 }
 
+func (x *VersionEntry) GetUndoNumber() uint64 {
+	if x != nil {
+		return x.UndoNumber
+	}
+	return 0
+}
+
 // A page may be short, or even empty, without being the last.
 type VersionPage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -3221,7 +3291,9 @@ type VersionPage struct {
 	// Where to go on. Empty on the last page.
 	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// The gateway's clock, before it read the page.
-	TimeMs        uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// The one that `begins_undo` has drawn, or 0.
+	UndoNumber    uint64 `protobuf:"varint,4,opt,name=undo_number,json=undoNumber,proto3" json:"undo_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3273,6 +3345,13 @@ func (x *VersionPage) GetNext() []byte {
 func (x *VersionPage) GetTimeMs() uint64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *VersionPage) GetUndoNumber() uint64 {
+	if x != nil {
+		return x.UndoNumber
 	}
 	return 0
 }
@@ -3434,7 +3513,9 @@ type Watch struct {
 	//	*Watch_Start
 	From isWatch_From `protobuf_oneof:"from"`
 	// If there is no change yet, wait up to this long for one.
-	WaitMs        uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	WaitMs uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	// With a cursor: leave out the shards that cannot be reached, and do not fail (O-104).
+	AllowPartial  bool `protobuf:"varint,6,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3513,6 +3594,13 @@ func (x *Watch) GetWaitMs() uint32 {
 		return x.WaitMs
 	}
 	return 0
+}
+
+func (x *Watch) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
 }
 
 type isWatch_From interface {
@@ -3629,7 +3717,9 @@ type ChangePage struct {
 	// Where to go on, after the whole page.
 	Cursor string `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// There may be more changes already. If not, the page reaches the end of the feed.
-	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// A shard was left out. The cursor has kept its place there, so its changes come later.
+	Partial       bool `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3685,6 +3775,13 @@ func (x *ChangePage) GetMore() bool {
 	return false
 }
 
+func (x *ChangePage) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
 // Writes a new object with another's bytes. The answer is an ObjectInfo with no metadata.
 type Copy struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -3706,8 +3803,10 @@ type Copy struct {
 	// As `version_id` in Get.
 	SourceVersionId *uint64    `protobuf:"varint,12,opt,name=source_version_id,json=sourceVersionId,proto3,oneof" json:"source_version_id,omitempty"`
 	Retention       *Retention `protobuf:"bytes,13,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Unless it is 0, the new version answers to this number too (O-139).
+	Alias         uint64 `protobuf:"fixed64,14,opt,name=alias,proto3" json:"alias,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
@@ -3829,6 +3928,13 @@ func (x *Copy) GetRetention() *Retention {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *Copy) GetAlias() uint64 {
+	if x != nil {
+		return x.Alias
+	}
+	return 0
 }
 
 // Begins a multipart upload. The answer is MultipartCreated.
@@ -5298,10 +5404,12 @@ type ConfigureBucket struct {
 	RaiseAbsences bool `protobuf:"varint,30,opt,name=raise_absences,json=raiseAbsences,proto3" json:"raise_absences,omitempty"`
 	// With no change: answer with a BucketStanding. Unless it is empty, it is an earlier one's `lineage` (O-110).
 	StandingSince []byte `protobuf:"bytes,31,opt,name=standing_since,json=standingSince,proto3,oneof" json:"standing_since,omitempty"`
-	// That answer's lineage is to cover every shard, and not only the root. Each must then be up.
+	// That answer's lineage is to cover every shard, and not only the root.
 	OfEveryShard bool `protobuf:"varint,32,opt,name=of_every_shard,json=ofEveryShard,proto3" json:"of_every_shard,omitempty"`
-	// Leave out the mirrors' places and the revision. The answer then waits for no save of a place (O-120).
-	WithoutPlaces bool `protobuf:"varint,33,opt,name=without_places,json=withoutPlaces,proto3" json:"without_places,omitempty"`
+	// It may leave out the shards that cannot be reached. They keep their part of `standing_since`.
+	AllowPartial bool `protobuf:"varint,34,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
+	// Give one page of the revoked URLs, from after this. Without it, a request with no change gets all (O-126).
+	UrlsAfter     *UrlCursor `protobuf:"bytes,40,opt,name=urls_after,json=urlsAfter,proto3" json:"urls_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5446,11 +5554,18 @@ func (x *ConfigureBucket) GetOfEveryShard() bool {
 	return false
 }
 
-func (x *ConfigureBucket) GetWithoutPlaces() bool {
+func (x *ConfigureBucket) GetAllowPartial() bool {
 	if x != nil {
-		return x.WithoutPlaces
+		return x.AllowPartial
 	}
 	return false
+}
+
+func (x *ConfigureBucket) GetUrlsAfter() *UrlCursor {
+	if x != nil {
+		return x.UrlsAfter
+	}
+	return nil
 }
 
 type isConfigureBucket_Change interface {
@@ -5495,6 +5610,59 @@ func (*ConfigureBucket_LogTo) isConfigureBucket_Change() {}
 
 func (*ConfigureBucket_Feed) isConfigureBucket_Change() {}
 
+// A place among a bucket's revoked URLs. An empty one is before the first.
+type UrlCursor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Origin        uint64                 `protobuf:"fixed64,1,opt,name=origin,proto3" json:"origin,omitempty"`
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UrlCursor) Reset() {
+	*x = UrlCursor{}
+	mi := &file_object_proto_msgTypes[62]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UrlCursor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UrlCursor) ProtoMessage() {}
+
+func (x *UrlCursor) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[62]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UrlCursor.ProtoReflect.Descriptor instead.
+func (*UrlCursor) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{62}
+}
+
+func (x *UrlCursor) GetOrigin() uint64 {
+	if x != nil {
+		return x.Origin
+	}
+	return 0
+}
+
+func (x *UrlCursor) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
 // What a mirror must know of a bucket, and cannot tell from its names.
 type BucketStanding struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -5507,14 +5675,17 @@ type BucketStanding struct {
 	// It cannot be shown that the cluster still has all that `standing_since` stands for.
 	Unproven bool `protobuf:"varint,34,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The CRC-32C of the name of each lost object that the status lists.
-	LostNames     []uint32 `protobuf:"fixed32,35,rep,packed,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
+	LostNames []uint32 `protobuf:"fixed32,35,rep,packed,name=lost_names,json=lostNames,proto3" json:"lost_names,omitempty"`
+	// The lineage is new only for the shards of `reached`.
+	Partial       bool     `protobuf:"varint,36,opt,name=partial,proto3" json:"partial,omitempty"`
+	Reached       []uint32 `protobuf:"varint,37,rep,packed,name=reached,proto3" json:"reached,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BucketStanding) Reset() {
 	*x = BucketStanding{}
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5526,7 +5697,7 @@ func (x *BucketStanding) String() string {
 func (*BucketStanding) ProtoMessage() {}
 
 func (x *BucketStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5539,7 +5710,7 @@ func (x *BucketStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketStanding.ProtoReflect.Descriptor instead.
 func (*BucketStanding) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{62}
+	return file_object_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *BucketStanding) GetLineage() []byte {
@@ -5577,15 +5748,211 @@ func (x *BucketStanding) GetLostNames() []uint32 {
 	return nil
 }
 
+func (x *BucketStanding) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
+}
+
+func (x *BucketStanding) GetReached() []uint32 {
+	if x != nil {
+		return x.Reached
+	}
+	return nil
+}
+
+// Reads or changes how far the mirrors that write to a bucket have got (O-111). The body is a PlacePage.
+type MirrorPlaces struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Only the routes after this one.
+	StartAfter string `protobuf:"bytes,2,opt,name=start_after,json=startAfter,proto3" json:"start_after,omitempty"`
+	// Store this, or with no content remove it, if its route's content is `replaces`. The page then has
+	// only that route, with what it has afterwards.
+	Save          *MirrorPlace `protobuf:"bytes,3,opt,name=save,proto3" json:"save,omitempty"`
+	Replaces      []byte       `protobuf:"bytes,4,opt,name=replaces,proto3" json:"replaces,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorPlaces) Reset() {
+	*x = MirrorPlaces{}
+	mi := &file_object_proto_msgTypes[64]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorPlaces) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorPlaces) ProtoMessage() {}
+
+func (x *MirrorPlaces) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[64]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorPlaces.ProtoReflect.Descriptor instead.
+func (*MirrorPlaces) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{64}
+}
+
+func (x *MirrorPlaces) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *MirrorPlaces) GetStartAfter() string {
+	if x != nil {
+		return x.StartAfter
+	}
+	return ""
+}
+
+func (x *MirrorPlaces) GetSave() *MirrorPlace {
+	if x != nil {
+		return x.Save
+	}
+	return nil
+}
+
+func (x *MirrorPlaces) GetReplaces() []byte {
+	if x != nil {
+		return x.Replaces
+	}
+	return nil
+}
+
+type MirrorPlace struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Names one mirror: its source, its destination and its part.
+	Route         string `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	Content       []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorPlace) Reset() {
+	*x = MirrorPlace{}
+	mi := &file_object_proto_msgTypes[65]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorPlace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorPlace) ProtoMessage() {}
+
+func (x *MirrorPlace) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[65]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorPlace.ProtoReflect.Descriptor instead.
+func (*MirrorPlace) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{65}
+}
+
+func (x *MirrorPlace) GetRoute() string {
+	if x != nil {
+		return x.Route
+	}
+	return ""
+}
+
+func (x *MirrorPlace) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+type PlacePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In the order of their routes.
+	Places        []*MirrorPlace `protobuf:"bytes,1,rep,name=places,proto3" json:"places,omitempty"`
+	More          bool           `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlacePage) Reset() {
+	*x = PlacePage{}
+	mi := &file_object_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacePage) ProtoMessage() {}
+
+func (x *PlacePage) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacePage.ProtoReflect.Descriptor instead.
+func (*PlacePage) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{66}
+}
+
+func (x *PlacePage) GetPlaces() []*MirrorPlace {
+	if x != nil {
+		return x.Places
+	}
+	return nil
+}
+
+func (x *PlacePage) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
 // What a bucket has besides its objects.
 type BucketSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Rises with every change.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Stored, and never interpreted. The S3 front keeps a policy, an ACL, CORS rules and tags here.
-	Documents   map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RevokedUrls []*RevokedUrl     `protobuf:"bytes,3,rep,name=revoked_urls,json=revokedUrls,proto3" json:"revoked_urls,omitempty"`
-	Lifecycle   []*LifecycleRule  `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
+	Documents map[string][]byte `protobuf:"bytes,2,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Some of them, if the request has `urls_after`. One may come twice.
+	RevokedUrls []*RevokedUrl `protobuf:"bytes,3,rep,name=revoked_urls,json=revokedUrls,proto3" json:"revoked_urls,omitempty"`
+	// Where the next of them begin, and whether there are any yet. Neither is stored.
+	UrlsNext  *UrlCursor       `protobuf:"bytes,40,opt,name=urls_next,json=urlsNext,proto3" json:"urls_next,omitempty"`
+	MoreUrls  bool             `protobuf:"varint,41,opt,name=more_urls,json=moreUrls,proto3" json:"more_urls,omitempty"`
+	Lifecycle []*LifecycleRule `protobuf:"bytes,4,rep,name=lifecycle,proto3" json:"lifecycle,omitempty"`
 	// Absent if the bucket has never kept versions.
 	Versioning *Versioning `protobuf:"bytes,5,opt,name=versioning,proto3" json:"versioning,omitempty"`
 	// A change that is under way, and may be in force for some names. The cluster will finish it (O-124).
@@ -5610,7 +5977,7 @@ type BucketSettings struct {
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5622,7 +5989,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5635,7 +6002,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{63}
+	return file_object_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *BucketSettings) GetRevision() uint64 {
@@ -5657,6 +6024,20 @@ func (x *BucketSettings) GetRevokedUrls() []*RevokedUrl {
 		return x.RevokedUrls
 	}
 	return nil
+}
+
+func (x *BucketSettings) GetUrlsNext() *UrlCursor {
+	if x != nil {
+		return x.UrlsNext
+	}
+	return nil
+}
+
+func (x *BucketSettings) GetMoreUrls() bool {
+	if x != nil {
+		return x.MoreUrls
+	}
+	return false
 }
 
 func (x *BucketSettings) GetLifecycle() []*LifecycleRule {
@@ -5746,7 +6127,7 @@ type Versioning struct {
 
 func (x *Versioning) Reset() {
 	*x = Versioning{}
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5758,7 +6139,7 @@ func (x *Versioning) String() string {
 func (*Versioning) ProtoMessage() {}
 
 func (x *Versioning) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5771,7 +6152,7 @@ func (x *Versioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versioning.ProtoReflect.Descriptor instead.
 func (*Versioning) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{64}
+	return file_object_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *Versioning) GetKeepMs() uint64 {
@@ -5816,7 +6197,7 @@ type LogTo struct {
 
 func (x *LogTo) Reset() {
 	*x = LogTo{}
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5828,7 +6209,7 @@ func (x *LogTo) String() string {
 func (*LogTo) ProtoMessage() {}
 
 func (x *LogTo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5841,7 +6222,7 @@ func (x *LogTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTo.ProtoReflect.Descriptor instead.
 func (*LogTo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{65}
+	return file_object_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *LogTo) GetBucket() string {
@@ -5879,7 +6260,7 @@ type Via struct {
 
 func (x *Via) Reset() {
 	*x = Via{}
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5891,7 +6272,7 @@ func (x *Via) String() string {
 func (*Via) ProtoMessage() {}
 
 func (x *Via) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5904,7 +6285,7 @@ func (x *Via) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Via.ProtoReflect.Descriptor instead.
 func (*Via) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{66}
+	return file_object_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *Via) GetAddress() string {
@@ -5943,7 +6324,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5955,7 +6336,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5968,7 +6349,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{67}
+	return file_object_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *ReportRefusal) GetBucket() string {
@@ -6011,7 +6392,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6023,7 +6404,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6036,7 +6417,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{68}
+	return file_object_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -6074,7 +6455,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6086,7 +6467,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6099,7 +6480,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{69}
+	return file_object_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -6160,7 +6541,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6172,7 +6553,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6185,7 +6566,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{70}
+	return file_object_proto_rawDescGZIP(), []int{74}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -6199,7 +6580,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6211,7 +6592,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6224,7 +6605,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{71}
+	return file_object_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *AdminView) GetText() string {
@@ -6247,7 +6628,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6259,7 +6640,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6272,7 +6653,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{72}
+	return file_object_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -6302,7 +6683,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6314,7 +6695,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6327,7 +6708,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{73}
+	return file_object_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -6355,7 +6736,7 @@ type Past_Run struct {
 
 func (x *Past_Run) Reset() {
 	*x = Past_Run{}
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6367,7 +6748,7 @@ func (x *Past_Run) String() string {
 func (*Past_Run) ProtoMessage() {}
 
 func (x *Past_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6408,7 +6789,7 @@ type Past_Absence struct {
 
 func (x *Past_Absence) Reset() {
 	*x = Past_Absence{}
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6420,7 +6801,7 @@ func (x *Past_Absence) String() string {
 func (*Past_Absence) ProtoMessage() {}
 
 func (x *Past_Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6461,7 +6842,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[77]
+	mi := &file_object_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6473,7 +6854,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[77]
+	mi := &file_object_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6514,7 +6895,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[78]
+	mi := &file_object_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6526,7 +6907,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[78]
+	mi := &file_object_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6569,7 +6950,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[80]
+	mi := &file_object_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6581,7 +6962,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[80]
+	mi := &file_object_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6628,7 +7009,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[81]
+	mi := &file_object_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6640,7 +7021,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[81]
+	mi := &file_object_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6674,7 +7055,7 @@ const file_object_proto_rawDesc = "" +
 	"\x05homes\x18\x03 \x01(\rR\x05homes\x12%\n" +
 	"\x0ereserved_slots\x18\x04 \x01(\bR\rreservedSlots\x12!\n" +
 	"\ffor_operator\x18\x05 \x01(\bR\vforOperator\x12\x14\n" +
-	"\x05stays\x18\x1e \x01(\bR\x05stays\"\xdd\x01\n" +
+	"\x05stays\x18\x1e \x01(\bR\x05stays\"\xfc\x01\n" +
 	"\aWelcome\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1a\n" +
@@ -6684,7 +7065,9 @@ const file_object_proto_rawDesc = "" +
 	"\x06origin\x18\n" +
 	" \x01(\x04H\x00R\x06origin\x88\x01\x01\x12\x1f\n" +
 	"\vmax_streams\x18\v \x01(\rR\n" +
-	"maxStreamsB\t\n" +
+	"maxStreams\x12\x1d\n" +
+	"\n" +
+	"skipped_ms\x18\f \x01(\x04R\tskippedMsB\t\n" +
 	"\a_origin\"\xb8\x02\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
@@ -6699,7 +7082,7 @@ const file_object_proto_rawDesc = "" +
 	"\twent_back\x18\x14 \x01(\bR\bwentBack\x12\x16\n" +
 	"\x06locked\x18\x1e \x01(\bR\x06lockedB\r\n" +
 	"\v_generationB\x13\n" +
-	"\x11_since_refusal_ms\"\xea\r\n" +
+	"\x11_since_refusal_ms\"\xb0\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
@@ -6736,7 +7119,8 @@ const file_object_proto_rawDesc = "" +
 	"list_usage\x18< \x01(\v2\x1a.keelhaul.object.ListUsageH\x00R\tlistUsage\x12M\n" +
 	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucket\x12G\n" +
 	"\x0ereport_refusal\x18[ \x01(\v2\x1e.keelhaul.object.ReportRefusalH\x00R\rreportRefusal\x12.\n" +
-	"\x05probe\x18P \x01(\v2\x16.keelhaul.object.ProbeH\x00R\x05probeB\v\n" +
+	"\x05probe\x18P \x01(\v2\x16.keelhaul.object.ProbeH\x00R\x05probe\x12D\n" +
+	"\rmirror_places\x18Q \x01(\v2\x1d.keelhaul.object.MirrorPlacesH\x00R\fmirrorPlacesB\v\n" +
 	"\toperation\"\xd8\x01\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
@@ -6787,11 +7171,13 @@ const file_object_proto_rawDesc = "" +
 	"\x0fretain_until_ms\x18\v \x01(\x04R\rretainUntilMs\x12\x1f\n" +
 	"\vcopied_from\x18\f \x01(\x04R\n" +
 	"copiedFrom\x12)\n" +
-	"\x04past\x18\r \x01(\v2\x15.keelhaul.object.PastR\x04past\"\xa5\x02\n" +
+	"\x04past\x18\r \x01(\v2\x15.keelhaul.object.PastR\x04past\"\xeb\x02\n" +
 	"\x04Past\x123\n" +
 	"\anumbers\x18\x01 \x03(\v2\x19.keelhaul.object.Past.RunR\anumbers\x129\n" +
 	"\babsences\x18\x05 \x03(\v2\x1d.keelhaul.object.Past.AbsenceR\babsences\x12&\n" +
-	"\fcommitted_ms\x18\x04 \x01(\x04H\x00R\vcommittedMs\x88\x01\x01\x1a/\n" +
+	"\fcommitted_ms\x18\x04 \x01(\x04H\x00R\vcommittedMs\x88\x01\x01\x12 \n" +
+	"\tformer_ms\x18\x06 \x01(\x04H\x01R\bformerMs\x88\x01\x01\x12\x14\n" +
+	"\x05alias\x18\a \x01(\x06R\x05alias\x1a/\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x04R\x04last\x1aC\n" +
@@ -6799,7 +7185,9 @@ const file_object_proto_rawDesc = "" +
 	"\aleft_ms\x18\x01 \x01(\x04R\x06leftMs\x12\x1f\n" +
 	"\vreturned_ms\x18\x02 \x01(\x04R\n" +
 	"returnedMsB\x0f\n" +
-	"\r_committed_ms\"?\n" +
+	"\r_committed_msB\f\n" +
+	"\n" +
+	"_former_ms\"?\n" +
 	"\tRetention\x12\x19\n" +
 	"\buntil_ms\x18\x01 \x01(\x04R\auntilMs\x12\x17\n" +
 	"\aleft_ms\x18\x02 \x01(\x04R\x06leftMs\"\xbd\x03\n" +
@@ -6887,12 +7275,13 @@ const file_object_proto_rawDesc = "" +
 	"\x05Probe\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\x03key\x18\x03 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\"\xb0\x01\n" +
+	"\x03key\x18\x03 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\"\xc6\x01\n" +
 	"\x06Probed\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\x12!\n" +
 	"\fabsent_since\x18\x02 \x01(\x04R\vabsentSince\x12\x1b\n" +
 	"\traised_by\x18\x03 \x01(\x04R\braisedBy\x121\n" +
-	"\x05saved\x18\x04 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x05saved\"\xc2\x01\n" +
+	"\x05saved\x18\x04 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x05saved\x12\x14\n" +
+	"\x05shard\x18\t \x01(\rR\x05shard\"\xc2\x01\n" +
 	"\x06Delete\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -6942,23 +7331,29 @@ const file_object_proto_rawDesc = "" +
 	"\x0eVersionRemoved\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x1d\n" +
 	"\n" +
-	"was_marker\x18\x02 \x01(\bR\twasMarker\"|\n" +
+	"was_marker\x18\x02 \x01(\bR\twasMarker\"\x9d\x01\n" +
 	"\fListVersions\x12)\n" +
 	"\x04list\x18\x01 \x01(\v2\x15.keelhaul.object.ListR\x04list\x12\x14\n" +
 	"\x05exact\x18\x02 \x01(\bR\x05exact\x12\x1e\n" +
-	"\bafter_id\x18\x03 \x01(\x04H\x00R\aafterId\x88\x01\x01B\v\n" +
-	"\t_after_id\"\xa5\x01\n" +
+	"\bafter_id\x18\x03 \x01(\x04H\x00R\aafterId\x88\x01\x01\x12\x1f\n" +
+	"\vbegins_undo\x18\x04 \x01(\bR\n" +
+	"beginsUndoB\v\n" +
+	"\t_after_id\"\xc6\x01\n" +
 	"\fVersionEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
 	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\x12\x16\n" +
 	"\x06marker\x18\x03 \x01(\bR\x06marker\x12$\n" +
 	"\vreplaced_ms\x18\x04 \x01(\x04H\x00R\n" +
-	"replacedMs\x88\x01\x01B\x0e\n" +
-	"\f_replaced_ms\"s\n" +
+	"replacedMs\x88\x01\x01\x12\x1f\n" +
+	"\vundo_number\x18\x05 \x01(\x04R\n" +
+	"undoNumberB\x0e\n" +
+	"\f_replaced_ms\"\x94\x01\n" +
 	"\vVersionPage\x127\n" +
 	"\aentries\x18\x01 \x03(\v2\x1d.keelhaul.object.VersionEntryR\aentries\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x12\x17\n" +
-	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\"\xa3\x01\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12\x1f\n" +
+	"\vundo_number\x18\x04 \x01(\x04R\n" +
+	"undoNumber\"\xa3\x01\n" +
 	"\x04List\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x1c\n" +
@@ -6972,13 +7367,14 @@ const file_object_proto_rawDesc = "" +
 	"\x04next\x18\x02 \x01(\fR\x04next\x1aP\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x123\n" +
-	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\"\x8a\x01\n" +
+	"\x06object\x18\x02 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\"\xaf\x01\n" +
 	"\x05Watch\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
 	"\x06cursor\x18\x03 \x01(\tH\x00R\x06cursor\x12\x16\n" +
 	"\x05start\x18\x04 \x01(\bH\x00R\x05start\x12\x17\n" +
-	"\await_ms\x18\x05 \x01(\rR\x06waitMsB\x06\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12#\n" +
+	"\rallow_partial\x18\x06 \x01(\bR\fallowPartialB\x06\n" +
 	"\x04from\"\xb4\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
@@ -6987,12 +7383,13 @@ const file_object_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vmodified_ms\x18\x05 \x01(\x04R\n" +
 	"modifiedMs\x12\x16\n" +
-	"\x06cursor\x18\x06 \x01(\tR\x06cursor\"k\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\"\x85\x01\n" +
 	"\n" +
 	"ChangePage\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.keelhaul.object.ChangeR\achanges\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\"\xe4\x04\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x18\n" +
+	"\apartial\x18\x04 \x01(\bR\apartial\"\xfa\x04\n" +
 	"\x04Copy\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -7008,7 +7405,8 @@ const file_object_proto_rawDesc = "" +
 	" \x01(\v2\x14.keelhaul.object.TagR\x03tag\x12\x1d\n" +
 	"\apurpose\x18\v \x01(\x06H\x01R\apurpose\x88\x01\x01\x12/\n" +
 	"\x11source_version_id\x18\f \x01(\x04H\x02R\x0fsourceVersionId\x88\x01\x01\x128\n" +
-	"\tretention\x18\r \x01(\v2\x1a.keelhaul.object.RetentionR\tretentionB\v\n" +
+	"\tretention\x18\r \x01(\v2\x1a.keelhaul.object.RetentionR\tretention\x12\x14\n" +
+	"\x05alias\x18\x0e \x01(\x06R\x05aliasB\v\n" +
 	"\t_based_onB\n" +
 	"\n" +
 	"\b_purposeB\x14\n" +
@@ -7132,7 +7530,7 @@ const file_object_proto_rawDesc = "" +
 	"\aobjects\x18\x02 \x01(\x04H\x01R\aobjects\x88\x01\x01B\x0e\n" +
 	"\f_space_bytesB\n" +
 	"\n" +
-	"\b_objects\"\xf8\x06\n" +
+	"\b_objects\"\xb7\a\n" +
 	"\x0fConfigureBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
 	"\brevision\x18\x02 \x01(\x04H\x01R\brevision\x88\x01\x01\x12G\n" +
@@ -7149,8 +7547,10 @@ const file_object_proto_rawDesc = "" +
 	"\x04call\x18\t \x01(\x06H\x02R\x04call\x88\x01\x01\x12%\n" +
 	"\x0eraise_absences\x18\x1e \x01(\bR\rraiseAbsences\x12*\n" +
 	"\x0estanding_since\x18\x1f \x01(\fH\x03R\rstandingSince\x88\x01\x01\x12$\n" +
-	"\x0eof_every_shard\x18  \x01(\bR\fofEveryShard\x12%\n" +
-	"\x0ewithout_places\x18! \x01(\bR\rwithoutPlaces\x1af\n" +
+	"\x0eof_every_shard\x18  \x01(\bR\fofEveryShard\x12#\n" +
+	"\rallow_partial\x18\" \x01(\bR\fallowPartial\x129\n" +
+	"\n" +
+	"urls_after\x18( \x01(\v2\x1a.keelhaul.object.UrlCursorR\turlsAfter\x1af\n" +
 	"\bDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\acontent\x18\x02 \x01(\fR\acontent\x12\x1f\n" +
@@ -7161,18 +7561,37 @@ const file_object_proto_rawDesc = "" +
 	"\x06changeB\v\n" +
 	"\t_revisionB\a\n" +
 	"\x05_callB\x11\n" +
-	"\x0f_standing_since\"\xa5\x01\n" +
+	"\x0f_standing_sinceJ\x04\b!\x10\"\";\n" +
+	"\tUrlCursor\x12\x16\n" +
+	"\x06origin\x18\x01 \x01(\x06R\x06origin\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\"\xd9\x01\n" +
 	"\x0eBucketStanding\x12\x18\n" +
 	"\alineage\x18\x1f \x01(\fR\alineage\x12\x1b\n" +
 	"\twent_back\x18  \x01(\bR\bwentBack\x12!\n" +
 	"\flost_objects\x18! \x01(\x04R\vlostObjects\x12\x1a\n" +
 	"\bunproven\x18\" \x01(\bR\bunproven\x12\x1d\n" +
 	"\n" +
-	"lost_names\x18# \x03(\aR\tlostNames\"\xbf\x05\n" +
+	"lost_names\x18# \x03(\aR\tlostNames\x12\x18\n" +
+	"\apartial\x18$ \x01(\bR\apartial\x12\x18\n" +
+	"\areached\x18% \x03(\rR\areached\"\x95\x01\n" +
+	"\fMirrorPlaces\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x1f\n" +
+	"\vstart_after\x18\x02 \x01(\tR\n" +
+	"startAfter\x120\n" +
+	"\x04save\x18\x03 \x01(\v2\x1c.keelhaul.object.MirrorPlaceR\x04save\x12\x1a\n" +
+	"\breplaces\x18\x04 \x01(\fR\breplaces\"=\n" +
+	"\vMirrorPlace\x12\x14\n" +
+	"\x05route\x18\x01 \x01(\tR\x05route\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"U\n" +
+	"\tPlacePage\x124\n" +
+	"\x06places\x18\x01 \x03(\v2\x1c.keelhaul.object.MirrorPlaceR\x06places\x12\x12\n" +
+	"\x04more\x18\x02 \x01(\bR\x04more\"\x95\x06\n" +
 	"\x0eBucketSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12L\n" +
 	"\tdocuments\x18\x02 \x03(\v2..keelhaul.object.BucketSettings.DocumentsEntryR\tdocuments\x12>\n" +
-	"\frevoked_urls\x18\x03 \x03(\v2\x1b.keelhaul.object.RevokedUrlR\vrevokedUrls\x12<\n" +
+	"\frevoked_urls\x18\x03 \x03(\v2\x1b.keelhaul.object.RevokedUrlR\vrevokedUrls\x127\n" +
+	"\turls_next\x18( \x01(\v2\x1a.keelhaul.object.UrlCursorR\burlsNext\x12\x1b\n" +
+	"\tmore_urls\x18) \x01(\bR\bmoreUrls\x12<\n" +
 	"\tlifecycle\x18\x04 \x03(\v2\x1e.keelhaul.object.LifecycleRuleR\tlifecycle\x12;\n" +
 	"\n" +
 	"versioning\x18\x05 \x01(\v2\x1b.keelhaul.object.VersioningR\n" +
@@ -7254,7 +7673,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 83)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -7319,30 +7738,34 @@ var file_object_proto_goTypes = []any{
 	(*Usage)(nil),                     // 60: keelhaul.object.Usage
 	(*Quota)(nil),                     // 61: keelhaul.object.Quota
 	(*ConfigureBucket)(nil),           // 62: keelhaul.object.ConfigureBucket
-	(*BucketStanding)(nil),            // 63: keelhaul.object.BucketStanding
-	(*BucketSettings)(nil),            // 64: keelhaul.object.BucketSettings
-	(*Versioning)(nil),                // 65: keelhaul.object.Versioning
-	(*LogTo)(nil),                     // 66: keelhaul.object.LogTo
-	(*Via)(nil),                       // 67: keelhaul.object.Via
-	(*ReportRefusal)(nil),             // 68: keelhaul.object.ReportRefusal
-	(*RevokedUrl)(nil),                // 69: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 70: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 71: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 72: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 73: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 74: keelhaul.object.AdminPolicy
-	nil,                               // 75: keelhaul.object.Metadata.AttributesEntry
-	(*Past_Run)(nil),                  // 76: keelhaul.object.Past.Run
-	(*Past_Absence)(nil),              // 77: keelhaul.object.Past.Absence
-	(*Range_Bounded)(nil),             // 78: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 79: keelhaul.object.ListPage.Entry
-	nil,                               // 80: keelhaul.object.CreateBucket.DocumentsEntry
-	(*ConfigureBucket_Document)(nil),  // 81: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 82: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 83: keelhaul.object.BucketSettings.DocumentsEntry
+	(*UrlCursor)(nil),                 // 63: keelhaul.object.UrlCursor
+	(*BucketStanding)(nil),            // 64: keelhaul.object.BucketStanding
+	(*MirrorPlaces)(nil),              // 65: keelhaul.object.MirrorPlaces
+	(*MirrorPlace)(nil),               // 66: keelhaul.object.MirrorPlace
+	(*PlacePage)(nil),                 // 67: keelhaul.object.PlacePage
+	(*BucketSettings)(nil),            // 68: keelhaul.object.BucketSettings
+	(*Versioning)(nil),                // 69: keelhaul.object.Versioning
+	(*LogTo)(nil),                     // 70: keelhaul.object.LogTo
+	(*Via)(nil),                       // 71: keelhaul.object.Via
+	(*ReportRefusal)(nil),             // 72: keelhaul.object.ReportRefusal
+	(*RevokedUrl)(nil),                // 73: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 74: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 75: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 76: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 77: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 78: keelhaul.object.AdminPolicy
+	nil,                               // 79: keelhaul.object.Metadata.AttributesEntry
+	(*Past_Run)(nil),                  // 80: keelhaul.object.Past.Run
+	(*Past_Absence)(nil),              // 81: keelhaul.object.Past.Absence
+	(*Range_Bounded)(nil),             // 82: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 83: keelhaul.object.ListPage.Entry
+	nil,                               // 84: keelhaul.object.CreateBucket.DocumentsEntry
+	(*ConfigureBucket_Document)(nil),  // 85: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 86: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 87: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
-	67,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
+	71,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
 	12,  // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
 	19,  // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
 	23,  // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
@@ -7352,7 +7775,7 @@ var file_object_proto_depIdxs = []int32{
 	52,  // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
 	53,  // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
 	54,  // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	71,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	75,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
 	37,  // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
 	28,  // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
 	30,  // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
@@ -7363,105 +7786,110 @@ var file_object_proto_depIdxs = []int32{
 	45,  // 18: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
 	46,  // 19: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
 	50,  // 20: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	73,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	72,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	74,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	77,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	76,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	78,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
 	57,  // 24: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
 	62,  // 25: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	68,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
+	72,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
 	24,  // 27: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
-	75,  // 28: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	7,   // 29: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	8,   // 30: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	10,  // 31: keelhaul.object.ObjectInfo.past:type_name -> keelhaul.object.Past
-	76,  // 32: keelhaul.object.Past.numbers:type_name -> keelhaul.object.Past.Run
-	77,  // 33: keelhaul.object.Past.absences:type_name -> keelhaul.object.Past.Absence
-	5,   // 34: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 35: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	7,   // 36: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	43,  // 37: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	11,  // 38: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
-	14,  // 39: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,   // 40: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	78,  // 41: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	18,  // 42: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,   // 43: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,   // 44: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	7,   // 45: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
-	9,   // 46: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,   // 47: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	5,   // 48: keelhaul.object.Probe.key:type_name -> keelhaul.object.IdempotencyKey
-	9,   // 49: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
-	9,   // 50: keelhaul.object.Probed.saved:type_name -> keelhaul.object.ObjectInfo
-	5,   // 51: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 52: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	9,   // 53: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
-	5,   // 54: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 55: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
-	29,  // 56: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
-	11,  // 57: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
-	7,   // 58: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
-	7,   // 59: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
-	8,   // 60: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
-	5,   // 61: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
-	35,  // 62: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
-	9,   // 63: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
-	33,  // 64: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
-	79,  // 65: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,   // 66: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	38,  // 67: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,   // 68: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 69: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,   // 70: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,   // 71: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,   // 72: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	11,  // 73: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
-	5,   // 74: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,   // 75: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,   // 76: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	6,   // 77: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
-	11,  // 78: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 79: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 80: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,   // 81: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	14,  // 82: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,   // 83: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	11,  // 84: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 85: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,   // 86: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	49,  // 87: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	47,  // 88: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,   // 89: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	49,  // 90: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	49,  // 91: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,   // 92: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	80,  // 93: keelhaul.object.CreateBucket.documents:type_name -> keelhaul.object.CreateBucket.DocumentsEntry
-	5,   // 94: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	55,  // 95: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	59,  // 96: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	61,  // 97: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	60,  // 98: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	61,  // 99: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	81,  // 100: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	69,  // 101: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	82,  // 102: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	65,  // 103: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	66,  // 104: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
-	62,  // 105: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
-	83,  // 106: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	69,  // 107: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	70,  // 108: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	65,  // 109: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	65,  // 110: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	66,  // 111: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
-	66,  // 112: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
-	9,   // 113: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	70,  // 114: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	115, // [115:115] is the sub-list for method output_type
-	115, // [115:115] is the sub-list for method input_type
-	115, // [115:115] is the sub-list for extension type_name
-	115, // [115:115] is the sub-list for extension extendee
-	0,   // [0:115] is the sub-list for field type_name
+	65,  // 28: keelhaul.object.Request.mirror_places:type_name -> keelhaul.object.MirrorPlaces
+	79,  // 29: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	7,   // 30: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 31: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	10,  // 32: keelhaul.object.ObjectInfo.past:type_name -> keelhaul.object.Past
+	80,  // 33: keelhaul.object.Past.numbers:type_name -> keelhaul.object.Past.Run
+	81,  // 34: keelhaul.object.Past.absences:type_name -> keelhaul.object.Past.Absence
+	5,   // 35: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 36: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,   // 37: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	43,  // 38: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	11,  // 39: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
+	14,  // 40: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,   // 41: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	82,  // 42: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	18,  // 43: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,   // 44: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,   // 45: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	7,   // 46: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
+	9,   // 47: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,   // 48: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	5,   // 49: keelhaul.object.Probe.key:type_name -> keelhaul.object.IdempotencyKey
+	9,   // 50: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
+	9,   // 51: keelhaul.object.Probed.saved:type_name -> keelhaul.object.ObjectInfo
+	5,   // 52: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 53: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,   // 54: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,   // 55: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 56: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	29,  // 57: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	11,  // 58: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
+	7,   // 59: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,   // 60: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,   // 61: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,   // 62: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	35,  // 63: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,   // 64: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	33,  // 65: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	83,  // 66: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,   // 67: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	38,  // 68: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,   // 69: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 70: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,   // 71: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,   // 72: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,   // 73: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	11,  // 74: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
+	5,   // 75: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,   // 76: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 77: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	6,   // 78: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
+	11,  // 79: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 80: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 81: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,   // 82: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	14,  // 83: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,   // 84: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	11,  // 85: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 86: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,   // 87: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	49,  // 88: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	47,  // 89: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,   // 90: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	49,  // 91: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	49,  // 92: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,   // 93: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	84,  // 94: keelhaul.object.CreateBucket.documents:type_name -> keelhaul.object.CreateBucket.DocumentsEntry
+	5,   // 95: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	55,  // 96: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	59,  // 97: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	61,  // 98: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	60,  // 99: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	61,  // 100: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	85,  // 101: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	73,  // 102: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	86,  // 103: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	69,  // 104: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	70,  // 105: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
+	62,  // 106: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
+	63,  // 107: keelhaul.object.ConfigureBucket.urls_after:type_name -> keelhaul.object.UrlCursor
+	66,  // 108: keelhaul.object.MirrorPlaces.save:type_name -> keelhaul.object.MirrorPlace
+	66,  // 109: keelhaul.object.PlacePage.places:type_name -> keelhaul.object.MirrorPlace
+	87,  // 110: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	73,  // 111: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	63,  // 112: keelhaul.object.BucketSettings.urls_next:type_name -> keelhaul.object.UrlCursor
+	74,  // 113: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	69,  // 114: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	69,  // 115: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	70,  // 116: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
+	70,  // 117: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
+	9,   // 118: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	74,  // 119: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	120, // [120:120] is the sub-list for method output_type
+	120, // [120:120] is the sub-list for method input_type
+	120, // [120:120] is the sub-list for extension type_name
+	120, // [120:120] is the sub-list for extension extendee
+	0,   // [0:120] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -7499,6 +7927,7 @@ func file_object_proto_init() {
 		(*Request_ConfigureBucket)(nil),
 		(*Request_ReportRefusal)(nil),
 		(*Request_Probe)(nil),
+		(*Request_MirrorPlaces)(nil),
 	}
 	file_object_proto_msgTypes[4].OneofWrappers = []any{}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{
@@ -7539,17 +7968,17 @@ func file_object_proto_init() {
 		(*ConfigureBucket_LogTo)(nil),
 		(*ConfigureBucket_Feed)(nil),
 	}
-	file_object_proto_msgTypes[64].OneofWrappers = []any{}
-	file_object_proto_msgTypes[66].OneofWrappers = []any{}
-	file_object_proto_msgTypes[73].OneofWrappers = []any{}
-	file_object_proto_msgTypes[80].OneofWrappers = []any{}
+	file_object_proto_msgTypes[68].OneofWrappers = []any{}
+	file_object_proto_msgTypes[70].OneofWrappers = []any{}
+	file_object_proto_msgTypes[77].OneofWrappers = []any{}
+	file_object_proto_msgTypes[84].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   83,
+			NumMessages:   87,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
