@@ -87,7 +87,16 @@ fn p1_to_p4_hold_when_catalog_members_have_wrong_clocks() {
 
 #[test]
 fn p1_a_five_members_serve_after_all_have_lost_power_and_one_stays_down() {
-    Lab::run(Cluster::builder().gateways(1).storage(3).catalog_members(5), |lab| {
+    serve_after_a_power_cut_without_one_of(5);
+}
+
+#[test]
+fn p1_a_three_members_serve_after_all_have_lost_power_and_one_stays_down() {
+    serve_after_a_power_cut_without_one_of(3);
+}
+
+fn serve_after_a_power_cut_without_one_of(members: usize) {
+    Lab::run(Cluster::builder().gateways(1).storage(3).catalog_members(members), |lab| {
         let file = lab.dir().join("note").display().to_string();
         let save = |name: &str| {
             std::fs::write(&file, name).expect("a file in the cluster's folder");

@@ -25,7 +25,7 @@
 //! are sound. `journal/rejoin-term.md` has the alternatives.
 //!
 //! Two of five that share a failure domain may have forgotten together, so neither counts the other
-//! towards its majority.
+//! towards its majority, unless it knows that its own disk is empty and so gives no vote.
 //!
 //! If too few members answer, [a leap](super::leap) takes the place of the first two steps.
 
@@ -59,7 +59,7 @@ impl Rejoin {
         Self {
             size: settings.size,
             majority: settings.majority(),
-            twin: settings.twin(),
+            twin: settings.twin().filter(|_| is_intact),
             is_intact,
             request: RejoinRequest { run, round: 0, term: Term::NONE, overridden_with: None },
             replies: BTreeMap::new(),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use super::world::{ELECTION_TIMEOUT, NODES, World};
 use super::{Check, Verdict};
+use crate::shard::disk::Disk;
 use crate::shard::plan::Draw;
 
 /// The wait before a leap, an election, and two waits for silent neighbours, with as much to spare.
@@ -52,6 +53,36 @@ impl World {
         self.require_service("once all members were back")?;
         self.leaders = None;
         Ok(())
+    }
+
+    /// Two disks are empty, as when a shard grows, and each has a twin that is sound.
+    pub(super) fn empty_two_disks(&mut self) -> Verdict {
+        [0, 2].into_iter().for_each(|seat| self.put_in(seat, Disk::default()));
+        self.start_all_but(&BTreeSet::new());
+        self.require_service("with two empty disks")
+    }
+
+    /// Two of three leap while a confirmed write is only in a tail, and on the third. The witnesses fall
+    /// silent before it is replayed. The two that have run throughout must not then elect a warm leader.
+    pub(super) fn leap_past_a_tail(&mut self) -> Verdict {
+        let forgetful = self.leader().map_or(0, |it| it.0);
+        let (lagging, third) = ((forgetful + 1) % 3, (forgetful + 2) % 3);
+        self.note(format_args!("TAIL; m{} lags, and m{} forgets", lagging + 1, forgetful + 1));
+        self.members[lagging].is_cut_off = true;
+        let (copy, confirmed) = (self.disk(forgetful), self.confirmed.len());
+        self.run_until(OUTAGE, |it| it.confirmed.len() > confirmed)?;
+        self.put_in(forgetful, copy);
+        (self.members[lagging].is_cut_off, self.members[third].is_cut_off) = (false, true);
+        self.start_all_but(&BTreeSet::new());
+        self.run_until(OUTAGE, |it| it.leader().is_some_and(|(seat, _)| seat != third))?;
+        self.freeze(&(0..NODES).collect());
+        self.members[forgetful].is_cut_off = true;
+        self.run_for(3 * ELECTION_TIMEOUT)?;
+        self.members[third].is_cut_off = false;
+        self.run_for(OUTAGE)?;
+        self.members[forgetful].is_cut_off = false;
+        self.freeze(&BTreeSet::new());
+        self.require_service("after a leap past a tail")
     }
 
     /// Runs until a leader has just been elected, or has served. Its last writes may get no notes.

@@ -57,7 +57,8 @@ impl World {
         self.start_all_but(&Nodes::new());
         self.require_service("at first")?;
         if self.has_twins {
-            return (0..ROUNDS).try_for_each(|_| self.lose_minorities());
+            (0..ROUNDS).try_for_each(|_| self.lose_minorities())?;
+            return self.empty_two_disks();
         }
         for round in 0..ROUNDS {
             if self.members.len() > 1 && self.rng.chance(0.2) {
@@ -65,6 +66,8 @@ impl World {
             }
             if self.members.len() > 1 && round == 0 && self.rng.chance(0.5) {
                 self.lose_minorities()?;
+            } else if self.members.len() == 3 && round == 0 && self.rng.chance(0.3) {
+                self.leap_past_a_tail()?;
             }
             if self.members.len() > 1 && self.rng.chance(0.05) {
                 return self.fork();

@@ -76,7 +76,7 @@ enum Event {
 pub(super) struct World {
     pub(super) rng: Rng,
     pub(super) members: Vec<Machine>,
-    /// The first two members share a failure domain, and so go back together.
+    /// Its members are in three failure domains, and the first two go back together.
     pub(super) has_twins: bool,
     pub(super) nodes: Vec<Node>,
     /// What the keeper keeps telling the leader.
@@ -162,7 +162,11 @@ impl World {
                 let settings = Settings {
                     id: MemberId(seat as u64 + 1),
                     size: self.members.len(),
-                    pairs: Vec::from_iter(self.has_twins.then_some([MemberId(1), MemberId(2)])),
+                    pairs: if self.has_twins {
+                        [[1, 2], [3, 4]].map(|it| it.map(MemberId)).into()
+                    } else {
+                        Vec::new()
+                    },
                     shard: ShardId(0),
                     election_timeout: ELECTION_TIMEOUT,
                     clock_period: Duration::from_secs(1),
