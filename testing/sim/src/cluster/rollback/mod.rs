@@ -4,10 +4,12 @@
 //! - `old_disks` puts members and storage nodes on earlier copies of their disks, or on empty ones.
 //! - `recovery` runs `keelhaul recover`, with an island of nodes cut off or without.
 //! - `advice` mends what those may rightly leave.
+//! - `rootless` only stops the root for a long time, which must not stop the other shards.
 
 mod advice;
 mod old_disks;
 mod recovery;
+mod rootless;
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
@@ -26,7 +28,8 @@ use super::world::World;
 use crate::kernel;
 
 /// The counts that any long run must have.
-pub(super) const EVENTS: [&str; 9] = [
+pub(super) const EVENTS: [&str; 10] = [
+    rootless::OUTLASTED,
     "rollback: a shard stopped",
     "rollback: a shard on old disks had every write",
     "rollback: the latest disks were put back",
@@ -62,6 +65,9 @@ pub(super) async fn play(world: &World, operator: &Operator<'_>) -> bool {
 
 impl Rollbacks<'_> {
     async fn play(&self) {
+        if self.world.shards().len() > 1 && kernel::chance(0.3) {
+            self.outlast_the_root().await;
+        }
         for _ in 0..self.world.plan.rollbacks {
             self.causes.take();
             self.facts.is_paused.set(false);
