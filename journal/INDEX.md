@@ -827,6 +827,7 @@
 
 - [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
 - [The fourth fixes of 195dfb0a: what they cost, and what is not yet shown](runs/fourth-fixes-of-195dfb0a.md).
+- [The mutants of the proof, on `82ad3e2c` and after the leap](runs/mutants-of-the-proof.md).
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
