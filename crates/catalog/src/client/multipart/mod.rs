@@ -49,7 +49,7 @@ impl Part {
     }
 }
 
-/// An upload's parts, read in order so that [`Write::complete`] can join them. That fails if any
+/// An upload's parts, read in order so that [`Write::commit_with`] can join them. That fails if any
 /// was replaced after this was made, or, once they have been read to their end, if one was added.
 #[derive(Debug)]
 pub struct Assembly {
