@@ -4,7 +4,7 @@ use keelhaul_lab::one_minute::eventually;
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::units::Time;
-use keelhaul_model::{BLOCK_SIZE, ErrorKind};
+use keelhaul_model::{BLOCK_SIZE, ErrorKind, NodeId};
 
 use crate::cluster::{Cluster, Plan};
 use crate::peer::{MIB, put, random_bytes};
@@ -60,4 +60,29 @@ async fn p1_h_a_coded_upload_that_spans_an_audit_goes_on() {
     upload.send(&body[8 * MIB..]).await;
     upload.end().await.unwrap();
     peer.expect("a", &body).await;
+}
+
+/// Only the keeper may have lost them, so they still answer the gateway, and have the chunk.
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_b_nothing_is_committed_on_the_word_of_nodes_that_an_audit_may_let_go() {
+    let plan = Plan { storage_nodes: 6, max_chunk_age: Time::secs(1), ..Plan::default() };
+    let (cluster, peer) = Cluster::start(plan).await;
+    let request = put("a");
+    let mut holder = peer.begin(request.clone()).await;
+    holder.send(&random_bytes(BLOCK_SIZE)).await;
+    checkpoint(&holder).await.unwrap();
+    let mut late = peer.begin(request).await;
+    late.send(&random_bytes(4 * BLOCK_SIZE)).await;
+    // More than the first chunk's three copies. Its own seal goes on to its quorum.
+    eventually("it is being sealed", async || cluster.storage_metric("chunks").await > 3.0).await;
+
+    let mut next = ClusterMap::clone(&cluster.catalog.refresh_map().await.unwrap());
+    for group in &mut next.groups {
+        group.members = (0..6).map(NodeId).filter(|it| !group.members.contains(it)).collect();
+        group.epoch = group.epoch.next();
+    }
+    let map = cluster.catalog.update_map(next).await.unwrap();
+    cluster.catalog.raise_audit_fence(&map).await.unwrap();
+    assert_eq!(late.end().await, Err(ErrorKind::Superseded));
+    assert_eq!(peer.get("a").await, Err(ErrorKind::NotFound));
 }
