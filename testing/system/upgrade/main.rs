@@ -9,6 +9,8 @@ mod told;
 use std::fs;
 use std::path::Path;
 
+use keelhaul_client::RevokedUrl;
+use keelhaul_lab::farm::connect;
 use keelhaul_lab::harness::has_problem;
 use keelhaul_lab::{Cluster, isolated};
 use tokio::runtime::Runtime;
@@ -224,8 +226,30 @@ fn o_111_places_and_quotas_of_the_fourth_format_hold() {
 }
 
 #[test]
+fn o_126_a_url_that_the_fourth_format_kept_in_the_settings_stays_revoked() {
+    upgrade("5bd4df9f-mirrored", |cluster, _, runtime| {
+        let client = || runtime.block_on(async { connect(cluster, |_| {}).0 });
+        let revoked = || {
+            let settings = runtime.block_on(client().bucket_settings("copies")).unwrap();
+            Vec::from_iter(settings.revoked_urls.iter().map(|url| url.id))
+        };
+        cluster.start_all();
+        assert_eq!(revoked(), [7]);
+        let later = RevokedUrl { id: 8, expires: u64::MAX };
+        runtime.block_on(client().revoke_url("copies", later)).unwrap();
+        assert_eq!(revoked(), [7, 8]);
+        cluster.restart_all();
+        assert_eq!(revoked(), [7, 8]);
+    });
+}
+
+#[test]
 fn a_backup_with_a_mirrors_place_among_its_settings_restores_whole() {
-    restores_whole("5bd4df9f-mirrored");
+    restores_whole_and("5bd4df9f-mirrored", |cluster, runtime| {
+        let read = async { connect(cluster, |_| {}).0.bucket_settings("copies").await };
+        let revoked = runtime.block_on(read).unwrap().revoked_urls;
+        assert_eq!(Vec::from_iter(revoked.iter().map(|url| url.id)), [7]);
+    });
 }
 
 #[test]
@@ -244,11 +268,16 @@ fn a_backup_of_a_catalog_of_the_fourth_format_restores_whole() {
 }
 
 fn restores_whole(name: &str) {
+    restores_whole_and(name, |_, _| {});
+}
+
+fn restores_whole_and(name: &str, then: impl FnOnce(&Cluster, &Runtime) + Send) {
     upgrade(name, |cluster, told, runtime| {
         cluster.start_all();
         cluster.recover(&[&format!("--backup={}", cluster.dir().join("backup").display())]);
         runtime.block_on(told.check_restored(cluster));
         assert_retained(cluster);
+        then(cluster, runtime);
     });
 }
 
