@@ -26,6 +26,13 @@ Only the last was built. To copy the store before the change would shorten that 
 - A founder with an empty disk takes its size from its config. Its word that the shard has grown must not count, or three of five would be empty.
 - Members are numbered in the order of their names, and the notes know a creation by those numbers. So new names must sort last.
 
+## What it costs, and what is open
+
+At a load average of 60 to 120 on 32 cores, the slowest put took 1.7 s, and the test under load answered all of 8,514 calls. At 250 to 1,000 that test
+failed in 4 runs of 4, though it lost nothing, and the test that replaces members passed. In the run that was traced, the shard was away for 5.3 s, of which one
+member took 2.8 s to open its files again. The gateways took themselves for cut off, and 23 puts were still unfinished 9 s after the shard was back. Why those
+were so late is not traced. To keep the store open across the change would shorten the pause.
+
 ## Five in three zones
 
 Two members in one failure domain were refused, since both could return from one snapshot and vouch for each other. Now each member's config
