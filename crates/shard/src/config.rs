@@ -66,7 +66,7 @@ pub struct Config {
     /// gone back in time would otherwise overwrite them.
     #[serde(default)]
     pub only_recovery: bool,
-    /// Its folder may be of the shard's [founders](Self::founders), and is then to be of all its members.
+    /// Its folder may be of the shard's `founders`, and is then to be of all its members.
     #[serde(skip)]
     #[doc(hidden)]
     pub may_grow: bool,
