@@ -24,7 +24,7 @@ use crate::body::{Body, Claims};
 use crate::checksum::{Algorithm, with_checksum};
 use crate::conditions::{self, Preconditions, Verdict};
 use crate::detail::{Detail, Found, checksum_of};
-use crate::error::{condition_failed, to_s3};
+use crate::error::{caused_by, condition_failed, to_s3};
 use crate::etag;
 use crate::headers;
 use crate::keep_alive::Alias;
@@ -155,6 +155,15 @@ async fn make_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3R
             Err(error)
                 if error.cause_kind() == ErrorKind::SourceChanged
                     && (caller.attempt.may_be_repeat || !error.is_outcome_unknown()) => {}
+            // A copy is told this of a version that has gone, as well as of a marker (O-132).
+            Err(error) if error.kind() == ErrorKind::NotFound && from.version_id.is_some() => {
+                let found = from.target().head(caller).await.err();
+                let marker = found.filter(|it| *it.code() == S3ErrorCode::MethodNotAllowed);
+                return Err(caused_by(
+                    marker.map_or_else(super::version_id::no_such_version, unless_marker),
+                    error,
+                ));
+            }
             copy => return from.target().explain(caller, copy).await.map_err(unless_marker),
         }
     }

@@ -156,7 +156,7 @@ impl<'a> Target<'a> {
     }
 }
 
-fn no_such_version() -> S3Error {
+pub(super) fn no_such_version() -> S3Error {
     s3_error!(NoSuchVersion, "The specified version does not exist.")
 }
 
