@@ -205,7 +205,11 @@ impl Start<'_> {
             match cursor_in(self.dest, dest).await {
                 Err(error) if error.kind() != ErrorKind::NoFeed => return Err(Error::Dest(error)),
                 Err(_) if self.is_once => return Ok(String::new()),
-                Err(_) => self.dest.add_feed(&dest.bucket).await.map_err(Error::Dest)?,
+                Err(_) => match self.dest.add_feed(&dest.bucket).await {
+                    // What has changed the settings may be an attempt whose answer was lost.
+                    Err(error) if error.cause_kind() == ErrorKind::ConditionFailed => {}
+                    added => added.map_err(Error::Dest)?,
+                },
                 Ok(cursor) => return Ok(cursor),
             }
         }
