@@ -5,6 +5,7 @@
 ## Decisions
 
 - [What the fixes to the known bugs cost](cost-of-the-fixes.md).
+- [One model for every feature](one-model.md).
 - [A download keeps its version](pinned-versions.md).
 - [A revocation is never refused for want of room](room-for-revocations.md).
 - [One command, and one routine, put a change in force](terms.md).

@@ -92,14 +92,25 @@ fn p1_h_restarts_in_turn_cost_no_pass_and_hasty_ones_hide_no_loss() {
     });
 }
 
+/// Runs the first `seeds` on every core, as `make sim` does.
+fn require_run(flag: &str, seeds: u32) {
+    let mut command = Command::new(PROGRAM);
+    let output = command.args(["cluster", flag, &format!("--seeds={seeds}")]).output();
+    let output = output.expect("the simulator");
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success(), "{text}");
+    for event in ["Undo Done", "Undo ConditionFailed", "Remove Done", "Remove Locked"] {
+        let count = |line: &str| line.strip_suffix(&format!("model: {event}"))?.trim().parse().ok();
+        assert!(text.lines().find_map(count) >= Some(2_u64), "too few had {event}: {text}");
+    }
+}
+
 #[test]
 fn v_features_that_meet_on_one_name_keep_to_the_model() {
-    let run = |seed: u64| {
-        let arguments = ["history", &seed.to_string(), "--only-model"];
-        report(&Command::new(PROGRAM).args(arguments).output().expect("the simulator"))
-    };
-    for_each_seed(0..8, 4, run, |seed, report| {
-        assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
-        assert!(report["counts"]["model: Put Done"].as_u64() > Some(0), "seed {seed} did nothing");
-    });
+    require_run("--only-model", 8);
+}
+
+#[test]
+fn v_the_rules_keep_to_the_model_however_their_commands_arrive() {
+    require_run("--only-rules", 200);
 }

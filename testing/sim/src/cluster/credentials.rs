@@ -15,7 +15,7 @@ use rcgen::{
 };
 
 /// Far beyond any simulated clock.
-const TOKEN_LIFETIME: Duration = Duration::from_secs(1000 * 86_400);
+pub(super) const TOKEN_LIFETIME: Duration = Duration::from_secs(1000 * 86_400);
 
 pub(super) struct Credentials {
     folder: PathBuf,
@@ -56,11 +56,11 @@ impl Credentials {
     }
 
     pub(super) fn token(&self, tenant: &str) -> String {
-        self.token_of(tenant, "sim")
+        self.token_of(tenant, "sim", TOKEN_LIFETIME)
     }
 
-    pub(super) fn token_of(&self, tenant: &str, subject: &str) -> String {
-        let claims = Claims::unrestricted(tenant, subject, TOKEN_LIFETIME);
+    pub(super) fn token_of(&self, tenant: &str, subject: &str, lifetime: Duration) -> String {
+        let claims = Claims::unrestricted(tenant, subject, lifetime);
         self.signer.borrow().sign(&claims).expect("a token")
     }
 

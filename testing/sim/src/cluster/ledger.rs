@@ -65,12 +65,16 @@ pub(super) async fn await_expiry(client: &Client) {
     }
 }
 
-/// A recount that the keeper's work has disturbed is made again. A wrong tally would stay wrong.
-pub(super) async fn recount(world: &World) {
+/// As an operator's command does.
+pub(super) async fn connect(world: &World) -> Catalog {
     let node = Node::start(&world.keeper_node(), Role::Keeper).await.expect("a keeper's files");
     let root = world.roster.borrow().shards[0].clone();
-    let (catalog, deadline) =
-        (Catalog::connect(root, &node.client_tls()), Instant::now() + PATIENCE);
+    Catalog::connect(root, &node.client_tls())
+}
+
+/// A recount that the keeper's work has disturbed is made again. A wrong tally would stay wrong.
+pub(super) async fn recount(catalog: &Catalog) {
+    let deadline = Instant::now() + PATIENCE;
     while let faults = catalog.recount().await
         && faults != Ok(Vec::new())
     {

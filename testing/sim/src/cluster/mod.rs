@@ -5,8 +5,10 @@
 //!   with a client that makes the `load`.
 //! - `network` and `disk` are what those run on.
 //! - `scenario` is the course of a history, up to its `ending`. It calls on `faults` and on the `operator`.
+//! - `siege` is a part of it in which one fault lasts.
 //! - `rollback` is its last part but one, in which the catalog loses disks.
 //! - `restarts` is a history of its own, which tries the audit's rules.
+//! - `rules` is another, which has no servers, but only the catalog's rules.
 //! - `verdict` lists the checks, and `trace` shows what happened.
 //!
 //! A real process runs one history, since nothing that a killed node held is ever freed.
@@ -24,8 +26,10 @@ mod operator;
 mod plan;
 mod restarts;
 mod rollback;
+mod rules;
 mod scenario;
 mod servers;
+mod siege;
 mod trace;
 mod verdict;
 mod world;
@@ -37,6 +41,7 @@ use self::faults::Kind;
 use self::load::Neighbour;
 use self::operator::Change;
 use self::plan::Plan;
+use self::siege::Siege;
 pub(crate) use self::verdict::{Check, FAULT, Report};
 use self::world::World;
 use crate::kernel::{self, Pid};
@@ -53,14 +58,29 @@ pub(crate) struct Focus {
     only_restarts: bool,
     /// Mixes features on the same names, and holds every answer against the model of a bucket.
     #[arg(long)]
-    pub(crate) only_model: bool,
+    only_model: bool,
+    /// The same, against the catalog's rules alone.
+    #[arg(long)]
+    only_rules: bool,
 }
 
 impl Focus {
+    /// Those that must meet in pairs.
+    pub(crate) fn features(self) -> &'static [Feature] {
+        match (self.only_model, self.only_rules) {
+            (true, _) => &Feature::ALL,
+            (_, true) => &rules::FEATURES,
+            _ => &[],
+        }
+    }
+
     pub(crate) fn flag(self) -> Option<&'static str> {
         let rollbacks = self.only_rollbacks.then_some("--only-rollbacks");
         let model = self.only_model.then_some("--only-model");
-        rollbacks.or(model).or(self.only_restarts.then_some("--only-restarts"))
+        rollbacks
+            .or(model)
+            .or(self.only_rules.then_some("--only-rules"))
+            .or(self.only_restarts.then_some("--only-restarts"))
     }
 }
 
@@ -87,8 +107,11 @@ pub(crate) fn run(seed: u64, focus: Focus, trace: Option<tracing::Level>) -> ! {
         network::network().place(Pid::current(), operator::ADDRESS);
         let runtime =
             keelhaul_env::runtime::build(&mut tokio::runtime::Builder::new_current_thread());
-        let (runtime, world) = (runtime.expect("a runtime"), World::new(*plan, *credentials));
-        runtime.block_on(scenario::play(&world));
+        let runtime = runtime.expect("a runtime");
+        match focus.only_rules {
+            true => runtime.block_on(Box::pin(rules::play())),
+            false => runtime.block_on(scenario::play(&World::new(*plan, *credentials))),
+        }
         verdict::end(None)
     };
     kernel::run(seed, scheduling_delay, direct, machine::check_budget)
@@ -98,9 +121,15 @@ pub(crate) fn run(seed: u64, focus: Focus, trace: Option<tracing::Level>) -> ! {
 pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
     if focus.only_restarts {
         return restarts::EVENTS.map(String::from).into();
+    } else if focus.only_rules {
+        return Feature::pairs(&rules::FEATURES);
     } else if focus.only_model {
-        return [Feature::pairs(&Feature::ALL), load::MODEL_EVENTS.map(String::from).into()]
-            .concat();
+        return [
+            Feature::pairs(&Feature::ALL),
+            load::MODEL_EVENTS.map(String::from).into(),
+            Siege::ALL.map(Siege::counted_as).into(),
+        ]
+        .concat();
     }
     let faults = Kind::PASSING.into_iter().chain(Kind::DESTRUCTIVE).map(Kind::counted_as);
     let events = faults

@@ -17,6 +17,7 @@ use super::load::{self, Application, Mixed, Phase};
 use super::machine::{Machine, Program};
 use super::network::{Link, network};
 use super::operator::{self, Change, Operator, PATIENCE};
+use super::siege::Siege;
 use super::verdict::{Check, count, require};
 use super::world::World;
 use super::{restarts, rollback};
@@ -110,7 +111,7 @@ impl Scenario<'_> {
         let lost = load::first_unreadable(&operator.client()).await;
         require!(lost.is_none(), Check::NoLoss, "{lost:?}");
         ledger::await_expiry(&operator.client()).await;
-        ledger::recount(world).await;
+        ledger::recount(&ledger::connect(world).await).await;
         self.check_one_rack_has_everything().await;
         if absence::suits(world) && kernel::chance(0.6) {
             self.await_repair(has_damage).await;
@@ -123,7 +124,7 @@ impl Scenario<'_> {
                 return;
             }
             operator.resume_collection().await;
-            ledger::recount(world).await;
+            ledger::recount(&ledger::connect(world).await).await;
         }
 
         if world.plan.faults.ends_in_disaster {
@@ -155,6 +156,13 @@ impl Scenario<'_> {
         };
         let (has_damage, ()) = join(rounds, mixed.work()).await;
         mixed.work_for(CALM_CALLS).await;
+        if kernel::chance(0.5) {
+            load::enter(Phase::Ending);
+            self.await_repair(has_damage).await;
+            operator.await_settled().await;
+            kernel::pick(&Siege::ALL).play(world, operator, &mixed).await;
+            sleep(CLIENTS_RETURN).await;
+        }
         mixed.come_to_rest().await;
         mixed.read_back().await;
         load::enter(Phase::Ending);
@@ -162,18 +170,20 @@ impl Scenario<'_> {
         faults::black_out(world, Duration::ZERO).await;
         operator.await_healthy().await;
         mixed.read_back().await;
-        ledger::recount(world).await;
+        ledger::recount(&ledger::connect(world).await).await;
         if world.plan.rollbacks > 0 {
             self.await_repair(has_damage).await;
             operator.await_settled().await;
-            if !rollback::play(world, operator).await {
+            if kernel::chance(0.4) {
+                rollback::restore_backup(world, operator).await;
+            } else if !rollback::play(world, operator).await {
                 return;
             }
             operator.resume_collection().await;
             mixed.note_rollback();
             mixed.read_back().await;
             mixed.work_for(CALM_CALLS).await;
-            ledger::recount(world).await;
+            ledger::recount(&ledger::connect(world).await).await;
         }
         mixed.empty().await;
         self.check_clients_end().await;

@@ -15,7 +15,7 @@ impl Name {
     /// The next call. Every write is followed by a list.
     pub fn draw(&self, bucket: &mut Bucket) -> Call {
         let state = self.fullest();
-        if self.needs_list || !(state.number.is_known || state.versions.is_empty()) {
+        if self.is_unlisted() {
             let limit = bucket.pick(&[1, 3, 0, 0]);
             return bucket.call(Op::List { limit });
         } else if !self.answered.is_empty() && bucket.chance(0.08) {
@@ -24,6 +24,22 @@ impl Name {
         let op = std::iter::repeat_with(|| bucket.try_op(state)).flatten().next();
         let call = bucket.call(op.expect("it tries for ever"));
         Call { via: bucket.via(&call.op, state), ..call }
+    }
+
+    /// The next step towards its being empty. A lock may refuse that for a while.
+    pub fn next_to_empty(&self) -> Option<Op> {
+        let state = self.fullest();
+        Some(match self.upload() {
+            _ if self.is_unlisted() => Op::List { limit: 0 },
+            Some(upload) => Op::Abort { upload },
+            None if state.object().is_some() => Op::Delete { test: Test::None, always_mark: false },
+            None => Op::Remove { id: state.versions.first()?.id.least },
+        })
+    }
+
+    fn is_unlisted(&self) -> bool {
+        let state = self.fullest();
+        self.needs_list || !(state.number.is_known || state.versions.is_empty())
     }
 }
 
@@ -41,13 +57,20 @@ impl Bucket {
         settings
     }
 
+    /// A change of any of its features, or else a lock.
+    pub fn any_setting(&mut self) -> Setting {
+        let lock = Versioning { keep_ms: TIMES_MS[0], locked: true, ..Versioning::default() };
+        self.try_setting().unwrap_or(Setting::Versioning(lock))
+    }
+
     /// `None` if the operation that it has drawn does not suit the features, or the name.
     fn try_op(&mut self, state: &State) -> Option<Op> {
         let version = (!state.versions.is_empty()).then(|| self.pick(&state.versions));
         let id = version.as_ref().map(|it| it.id.least);
         let id_or_current = id.filter(|_| self.chance(0.5));
         let has_room = (state.versions.len() < MOST_VERSIONS).then_some(());
-        let has_own_turn = (self.is_open_to_change && !self.is_changing).then_some(());
+        let has_own_turn =
+            (self.is_open_to_change && !self.is_changing && !self.is_besieged).then_some(());
         // An upload expires within seconds, and an empty name has little to show.
         let choices = match (&state.upload, id) {
             (Some(_), _) if self.chance(0.5) => 22..23,
@@ -67,8 +90,9 @@ impl Bucket {
                 self.has(Feature::Undo).and(has_room)?;
                 let is_stale = self.chance(0.2);
                 // One that has no answer can be settled only while the latest stays, and would be kept.
-                let can_settle =
-                    state.versions.last()?.versioned && self.has(Feature::Expiry).is_none();
+                let can_settle = self.has_library
+                    && state.versions.last()?.versioned
+                    && self.has(Feature::Expiry).is_none();
                 let by_library = !is_stale && can_settle && self.chance(0.5);
                 Op::Undo { id: id?, latest: state.number.least - u64::from(is_stale), by_library }
             }
@@ -172,7 +196,9 @@ impl Bucket {
             }
             _ => false,
         };
-        let suits_guest = op.changes_versions() && !matches!(op, Op::Undo { by_library: true, .. });
+        let suits_guest = !self.is_besieged
+            && op.changes_versions()
+            && !matches!(op, Op::Undo { by_library: true, .. });
         if s3_has_it && self.has(Feature::S3).is_some() && self.chance(0.5) {
             self.pick(&[Via::S3, Via::Sdk])
         } else if suits_guest && self.has(Feature::Revocations).is_some() && self.chance(0.1) {

@@ -5,6 +5,7 @@
 //! - `state` says what each operation does to a name, and what may expire.
 //! - `name` keeps every state that a name may be in, and drops those that an answer rules out.
 //! - `feature` counts which features have met.
+//! - `wire` has what its drivers share.
 //!
 //! It does no I/O. A *driver* takes each [`Call`] to the product, and brings its [`Answer`] back. A name
 //! has one call at a time, and the driver repeats that with its key until it is answered.
@@ -16,6 +17,7 @@ mod name;
 mod op;
 mod state;
 mod terms;
+mod wire;
 
 pub use self::content::{Content, MOST_BYTES, Sum, content};
 pub use self::feature::{Feature, Features};

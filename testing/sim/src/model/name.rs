@@ -28,10 +28,12 @@ pub struct Name {
     past: Vec<Vec<Option<Seen>>>,
     /// The earliest of those that its mirror may have.
     mirrored: usize,
+    /// The id of its latest at a recovery.
+    renumbered: Option<u64>,
     calls: u64,
     /// The count of `calls` at which each feature last acted on it.
     features: BTreeMap<Feature, u64>,
-    pairs: Vec<String>,
+    events: Vec<String>,
 }
 
 impl Default for Name {
@@ -44,9 +46,10 @@ impl Default for Name {
             answered: Vec::new(),
             past: vec![vec![None]],
             mirrored: 0,
+            renumbered: None,
             calls: 0,
             features: BTreeMap::new(),
-            pairs: Vec::new(),
+            events: Vec::new(),
         }
     }
 }
@@ -69,6 +72,15 @@ impl Name {
     ) -> Result<(), String> {
         let may_have_expired = self.let_expire(bucket, during.1);
         let is_right = match (&call.op, &call.first) {
+            (_, Some(Answer::Done(id)))
+                if self.renumbered.is_some_and(|it| id.is_none_or(|id| id == it)) =>
+            {
+                matches!(answer, Answer::Done(_))
+            }
+            // A missing upload is no result of its key, so a late attempt may give that one.
+            (Op::Complete { .. }, Some(Answer::NotFound)) => {
+                matches!(answer, Answer::NotFound | Answer::ConditionFailed)
+            }
             (_, Some(first)) => first == answer,
             (Op::Configure(_), _) => {
                 bucket.is_changing = false;
@@ -93,6 +105,7 @@ impl Name {
                 "{call:?} gives {answer:?}, {during:?}\nunder {terms:?}\nin one of {count} states: {states:?}"
             ));
         }
+        self.events.push(format!("model: {} {}", call.op.kind(), answer.kind()));
         self.since = during.0;
         self.needs_list |= call.op.is_write();
         self.past.push(self.objects());
@@ -129,23 +142,29 @@ impl Name {
         if self.features.insert(feature, self.calls) != Some(self.calls) {
             let is_near = |it: &(&Feature, &u64)| self.calls - it.1 <= NEARBY_CALLS;
             let others = self.features.iter().filter(is_near).filter(|it| *it.0 != feature);
-            self.pairs.extend(others.map(|(other, _)| feature.pair(*other)));
+            self.events.extend(others.map(|(other, _)| feature.pair(*other)));
         }
     }
 
-    /// The pairs that have met since this was last called.
-    pub fn take_pairs(&mut self) -> Vec<String> {
-        std::mem::take(&mut self.pairs)
+    /// The kinds of answers that it has had, and the pairs that have met, since this was last called.
+    pub fn take_events(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.events)
     }
 
-    /// A recovery may have given its latest a higher number (O-131).
-    pub fn note_recovery(&mut self) {
+    /// A recovery may have given its latest a higher number (O-131), and without versioning, a new id. A
+    /// repeat of the put that made it is told that number. A backup has no uploads, nor their keys.
+    pub fn note_recovery(&mut self, bucket: &Bucket) {
         let loosen = |mut state: State| {
             state.number.is_known = false;
+            if bucket.latest().versioning.is_none() {
+                state.versions.iter_mut().for_each(|it| it.id.is_known = false);
+            }
             state
         };
+        self.renumbered = self.versions().last().map(|it| it.0);
         self.states = std::mem::take(&mut self.states).into_iter().map(loosen).collect();
         self.needs_list = true;
+        self.answered.retain(|call| call.op != Op::Begin);
     }
 
     /// Whether it is in one known state, from which nothing can ever expire.

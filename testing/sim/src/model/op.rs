@@ -190,15 +190,13 @@ impl Op {
             || matches!(self, Retain { .. } | Undo { .. } | Remove { .. } | Complete { .. })
     }
 
-    /// For counts.
-    pub fn kind(&self) -> String {
+    pub(super) fn kind(&self) -> String {
         first_word(format!("{self:?}"))
     }
 }
 
 impl Answer {
-    /// For counts.
-    pub fn kind(&self) -> String {
+    pub(super) fn kind(&self) -> String {
         first_word(format!("{self:?}"))
     }
 }

@@ -238,7 +238,9 @@ impl State {
                 self.change_in_place(at, |it| it.retention = time);
             }
             Op::Undo { id, latest, by_library } => {
-                if !by_library && (self.versions.is_empty() || !self.number.is(latest)) {
+                let is_latest =
+                    if self.versions.is_empty() { latest == 0 } else { self.number.is(latest) };
+                if !by_library && !is_latest {
                     return Some(Answer::ConditionFailed);
                 }
                 let source = self.versions[self.find(Some(id))?].clone();

@@ -82,6 +82,10 @@ pub struct Bucket {
     pub(super) is_changing: bool,
     /// Whether names may still change it.
     pub is_open_to_change: bool,
+    /// Some node is out of reach, so nothing is drawn that waits for them all.
+    pub is_besieged: bool,
+    /// Whether its driver has a client library, which can undo by itself.
+    pub has_library: bool,
     pub(super) calls: u64,
     pub(super) rng: fastrand::Rng,
 }
@@ -95,6 +99,8 @@ impl Bucket {
             terms: vec![(During(Duration::ZERO, Duration::MAX), Terms::default())],
             is_changing: false,
             is_open_to_change: true,
+            has_library: false,
+            is_besieged: false,
             calls: 0,
             rng: fastrand::Rng::with_seed(seed),
         }

@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use keelhaul_sim::model::Feature;
 
-use super::{Failures, Seeds};
+use super::{Failures, LARGE_RUN_OF_MODEL, Seeds};
 use crate::cluster::{self, Check, FAULT, Report};
 
 #[derive(clap::Args)]
@@ -27,12 +27,15 @@ pub(crate) struct Arguments {
 }
 
 pub(crate) fn run(Arguments { seeds, level, fail_fast, focus }: &Arguments) -> bool {
-    let has_pairs = focus.only_model;
+    let features = focus.features();
     let program = std::env::current_exe().expect("its own path");
     let (expected, focus) = (cluster::expected_counts(*focus).into_iter(), focus.flag());
     let trace = (seeds.seeds == 1).then_some(*level);
     let (mut counts, mut simulated_ms) = (BTreeMap::<_, u64>::new(), 0);
     let mut failures = Failures::new();
+    if !features.is_empty() {
+        failures.large_run = LARGE_RUN_OF_MODEL;
+    }
     let is_over = AtomicBool::new(false);
     let collect = |seed, report: Report| {
         simulated_ms += report.simulated_ms;
@@ -52,8 +55,8 @@ pub(crate) fn run(Arguments { seeds, level, fail_fast, focus }: &Arguments) -> b
 
     let events = counts.iter().filter(|(what, _)| !what.starts_with("pair: "));
     events.for_each(|(what, count)| println!("{count:12}  {what}"));
-    if has_pairs {
-        println!("{}", Feature::table(&Feature::ALL, |pair| counts.get(pair).map_or(0, |it| *it)));
+    if !features.is_empty() {
+        println!("{}", Feature::table(features, |pair| counts.get(pair).map_or(0, |it| *it)));
     }
     let faults: u64 =
         counts.iter().filter(|(what, _)| what.starts_with(FAULT)).map(|it| it.1).sum();

@@ -10,6 +10,8 @@ use std::time::Instant;
 
 /// A run of so many seeds fails if some kind of event never happened in it.
 const LARGE_RUN: u64 = 2000;
+/// The same for histories of the model, whose pairs of features are far less rare.
+const LARGE_RUN_OF_MODEL: u64 = 200;
 
 #[derive(clap::Args)]
 struct Seeds {
@@ -35,12 +37,13 @@ impl Seeds {
 /// For each check, the seeds that broke it, and how.
 struct Failures<Check> {
     began: Instant,
+    large_run: u64,
     by_check: BTreeMap<Check, BTreeMap<u64, String>>,
 }
 
 impl<Check: Debug + Ord> Failures<Check> {
     fn new() -> Self {
-        Self { began: Instant::now(), by_check: BTreeMap::new() }
+        Self { began: Instant::now(), large_run: LARGE_RUN, by_check: BTreeMap::new() }
     }
 
     fn add(&mut self, seed: u64, check: Check, what: String) {
@@ -58,7 +61,7 @@ impl<Check: Debug + Ord> Failures<Check> {
             println!("FAILED {check:?} in {} histories:", failed.len());
             failed.iter().for_each(|(seed, what)| println!("  {}\n    {what}", replay(*seed)));
         }
-        let proves_enough = missing.is_empty() || seeds.seeds < LARGE_RUN;
+        let proves_enough = missing.is_empty() || seeds.seeds < self.large_run;
         if !proves_enough {
             println!("These never happened, so the run proves too little: {missing:?}");
         }

@@ -47,7 +47,7 @@ use self::body::{Body, content};
 use self::calls::Worker;
 pub(super) use self::facts::{Excuse, Facts, client_at};
 pub(super) use self::history::{end_calls_of, judge, unfinished_call};
-pub(super) use self::mixed::{EVENTS as MODEL_EVENTS, Helper, Mixed};
+pub(super) use self::mixed::{EVENTS as MODEL_EVENTS, Helper, Mixed, NAMES};
 pub(super) use self::neighbours::Neighbour;
 pub(super) use self::scripts::try_everything;
 use super::ledger;

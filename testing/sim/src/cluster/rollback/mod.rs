@@ -20,6 +20,7 @@ use keelhaul_keeper::status::Report;
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep};
 
+use super::ledger;
 use super::load::{self, Facts};
 use super::machine::Machine;
 use super::operator::{Operator, PATIENCE, POLL};
@@ -54,16 +55,30 @@ pub(super) struct Rollbacks<'a> {
 
 /// Says whether the cluster is whole afterwards. It must be healthy before.
 pub(super) async fn play(world: &World, operator: &Operator<'_>) -> bool {
-    let facts = Facts::begin(world, &operator.client()).await;
-    let (is_beyond_repair, causes) = Default::default();
-    let rollbacks = Rollbacks { world, operator, facts, is_beyond_repair, causes };
+    let rollbacks = Rollbacks::new(world, operator).await;
     tokio::select! {
         () = rollbacks.facts.run() => unreachable!("it never ends"),
         () = rollbacks.play() => !rollbacks.is_beyond_repair.get(),
     }
 }
 
-impl Rollbacks<'_> {
+/// Takes a backup of a healthy cluster that nobody writes to, and restores it. Nothing may change.
+pub(super) async fn restore_backup(world: &World, operator: &Operator<'_>) {
+    let (rollbacks, mut backup) = (Rollbacks::new(world, operator).await, Vec::new());
+    let taken = ledger::connect(world).await.back_up(&mut backup).await;
+    require!(taken.is_ok(), Check::Recovery, "a healthy cluster has no backup: {taken:?}");
+    rollbacks.recover_from(Some(backup), None, &[]).await;
+    count("rollback: a backup was restored");
+    operator.await_settled().await;
+}
+
+impl<'a> Rollbacks<'a> {
+    async fn new(world: &'a World, operator: &'a Operator<'a>) -> Self {
+        let facts = Facts::begin(world, &operator.client()).await;
+        let (is_beyond_repair, causes) = Default::default();
+        Self { world, operator, facts, is_beyond_repair, causes }
+    }
+
     async fn play(&self) {
         if self.world.shards().len() > 1 && kernel::chance(0.3) {
             self.outlast_the_root().await;

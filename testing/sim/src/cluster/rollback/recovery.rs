@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use keelhaul_admin::recovery::{Plan, Recovery, Restraints, Retired};
+use keelhaul_catalog::Backup;
 use keelhaul_node::Role;
 use tokio::time::{sleep, timeout};
 
@@ -96,6 +97,18 @@ impl Rollbacks<'_> {
 
     /// Without an `exposure`, no disk has lost anything.
     pub(super) async fn recover(&self, exposure: Option<Exposure>, island: &[Rc<Machine>]) {
+        self.recover_from(None, exposure, island).await;
+    }
+
+    /// With no `backup`, it loads the salvage.
+    pub(super) async fn recover_from(
+        &self,
+        backup: Option<Vec<u8>>,
+        exposure: Option<Exposure>,
+        island: &[Rc<Machine>],
+    ) {
+        let inspect =
+            |file: &Vec<u8>| Backup::inspect(Cursor::new(file)).expect("it is whole").closed();
         let world = self.world;
         let still_served = match exposure.filter(|it| it.has_evidence && !it.has_lost_keys) {
             Some(exposure) => self.facts.renew(exposure.since).await,
@@ -107,7 +120,7 @@ impl Rollbacks<'_> {
             ledger: world.ledger.borrow().clone(),
             abandon: Vec::new(),
             stopped: Default::default(),
-            backup: None,
+            backup: backup.as_ref().map(inspect),
             report: |line| tracing::info!("{line}"),
         };
         let (plan, retired, salvage) = retire(&mut recovery).await;
@@ -147,7 +160,7 @@ impl Rollbacks<'_> {
         let load = recovery.load(
             retired.next_generation,
             &roster,
-            Cursor::new(salvage),
+            Cursor::new(backup.unwrap_or(salvage)),
             &restraints,
             retired.at,
         );

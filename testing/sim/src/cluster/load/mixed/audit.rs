@@ -1,11 +1,12 @@
 //! What must come to pass once the faults have stopped.
 
-use std::collections::BTreeSet;
-
 use futures::TryStreamExt;
 use futures::future::join_all;
-use keelhaul_client::{Client, GetOptions, ListOptions, PutOptions, Usage, Versioning};
-use keelhaul_sim::model::{Feature, Op, Setting, Test};
+use keelhaul_client::{
+    Condition, Entry, ErrorKind, GetOptions, ListOptions, PutOptions, Usage, Versioning,
+};
+use keelhaul_node::Role;
+use keelhaul_sim::model::{Answer, Feature, Op, Setting};
 use serde_json::Value;
 use tokio::time::{Instant, sleep};
 
@@ -16,6 +17,7 @@ use crate::cluster::verdict::{Check, count, counted, require};
 use crate::kernel;
 
 pub(super) const EMPTY_SOURCE: &str = "model: a mirror refused an empty source";
+const UNWRITTEN: &str = "unwritten";
 
 impl Mixed<'_> {
     /// Waits until all that can expire has done so, and holds every other account against the model.
@@ -36,12 +38,13 @@ impl Mixed<'_> {
         if self.has(Feature::Mirror) {
             self.await_mirror().await;
         }
+        if self.has(Feature::Quotas) {
+            self.check_quota().await;
+            self.check_full_shards().await;
+        }
         if self.has(Feature::Log) {
             self.configure(Setting::Log(false)).await;
             self.check_log().await;
-        }
-        if self.has(Feature::Quotas) {
-            self.check_quota().await;
         }
     }
 
@@ -64,13 +67,13 @@ impl Mixed<'_> {
     /// Removes every version as soon as no lock holds it, and then the bucket.
     pub(crate) async fn empty(&self) {
         let empty = async |actor: &Actor| {
-            self.run(actor, Op::Delete { test: Test::None, always_mark: false }).await;
             let is_empty = async || {
-                self.await_rest(actor).await;
-                let oldest = actor.model.borrow().versions().first().copied();
-                let Some((id, _)) = oldest else { return true };
-                self.run(actor, Op::Remove { id }).await;
-                false
+                while let Some(op) = { actor.model.borrow().next_to_empty() } {
+                    if self.run(actor, op).await == Answer::Locked {
+                        return false;
+                    }
+                }
+                true
             };
             eventually(Check::Garbage, "some versions cannot be removed", is_empty).await;
         };
@@ -126,48 +129,78 @@ impl Mixed<'_> {
     }
 
     async fn check_log(&self) {
-        let (client, starts) = (self.operator.client(), self.gateway_starts());
+        let starts = self.gateway_starts();
         // Each gateway saves its last batch.
         sleep(5 * POLL).await;
-        let records = persist("the log", async || Ok(read_log(&client).await?)).await;
+        let records = self.read_log().await;
         for (name, id, _) in self.logged.take().into_iter().filter(|it| it.2 == starts) {
-            let is_there = records.contains(&(name.to_owned(), id));
-            require!(is_there, Check::Model, "the log lacks the put of version {id} of {name}");
+            let is_its = |it: &Value| {
+                let is_write = it["operation"] == "put" || it["operation"] == "copy";
+                is_write && it["name"] == name && it["version"] == id && it["result"] == "ok"
+            };
+            require!(
+                records.iter().any(is_its),
+                Check::Model,
+                "the log lacks version {id} of {name}"
+            );
             count("model: a put was in the log");
         }
     }
 
-    /// A put with a false condition changes nothing, if it gets that far.
     async fn check_quota(&self) {
-        let client = self.operator.client();
-        let is_refused = async || {
-            let condition = Some(keelhaul_client::Condition::Present);
-            let options = PutOptions { condition, ..PutOptions::default() };
-            let put = client.put(BUCKET, "never", Body::plain(b"x"), options).await;
-            put.is_err_and(|it| it.is_over_quota())
-        };
+        let is_refused = async || self.try_put().await.is_over_quota();
         self.squeeze(Some(kernel::chance(0.5))).await;
         eventually(Check::Model, "a quota refuses nothing", is_refused).await;
+        if self.bucket.borrow().latest().has_log {
+            let is_refusal = |it: &Value| it["name"] == UNWRITTEN && it["result"] == "storage_full";
+            let is_logged = async || self.read_log().await.iter().any(is_refusal);
+            eventually(Check::Model, "a quota stops the log", is_logged).await;
+        }
         self.squeeze(None).await;
         eventually(Check::Model, "a quota outlasts itself", async || !is_refused().await).await;
         count("model: a quota held");
     }
-}
 
-/// The name and the version in each record of a write that succeeded.
-async fn read_log(client: &Client) -> keelhaul_client::Result<BTreeSet<(String, u64)>> {
-    let read = async |batch: keelhaul_client::Entry| {
-        client.get(LOGS, &batch.name, GetOptions::default()).await?.bytes().await
-    };
-    let batches = client.list(LOGS, ListOptions::default()).map_ok(read).try_buffered(16);
-    let lines = batches.try_collect::<Vec<_>>().await?.concat();
-    let write = |record: Value| {
-        let is_write = record["operation"] == "put" || record["operation"] == "copy";
-        let (name, version) = (record["name"].as_str()?.to_owned(), record["version"].as_u64()?);
-        (is_write && record["result"] == "ok").then_some((name, version))
-    };
-    let records = serde_json::Deserializer::from_slice(&lines).into_iter();
-    Ok(records.filter_map(|record| write(record.expect("the log is JSON"))).collect())
+    /// A client that is told anything else sends its bytes again and again.
+    async fn check_full_shards(&self) {
+        let members = self.world.with_role(Some(Role::Catalog));
+        let fill = |is_full| {
+            members.iter().for_each(|it| it.device().condition().is_nearly_full = is_full)
+        };
+        let ends_with = async |kind| self.try_put().await.cause_kind() == kind;
+        fill(true);
+        let what = "a full shard does not say so";
+        eventually(Check::Model, what, async || ends_with(ErrorKind::StorageFull).await).await;
+        fill(false);
+        let what = "a shard stays full";
+        eventually(Check::Recovery, what, async || ends_with(ErrorKind::ConditionFailed).await)
+            .await;
+        self.operator.await_healthy().await;
+    }
+
+    /// Its condition is false, so it changes nothing if it gets that far.
+    async fn try_put(&self) -> keelhaul_client::Error {
+        let options = PutOptions { condition: Some(Condition::Present), ..PutOptions::default() };
+        let client = self.operator.client();
+        client
+            .put(BUCKET, UNWRITTEN, Body::plain(b"x"), options)
+            .await
+            .expect_err("it has no object")
+    }
+
+    async fn read_log(&self) -> Vec<Value> {
+        let client = self.operator.client();
+        let read = async |batch: Entry| {
+            client.get(LOGS, &batch.name, GetOptions::default()).await?.bytes().await
+        };
+        let read_all = async || {
+            let batches = client.list(LOGS, ListOptions::default()).map_ok(read).try_buffered(16);
+            Ok(batches.try_collect::<Vec<_>>().await?.concat())
+        };
+        let lines = persist("the log", read_all).await;
+        let records = serde_json::Deserializer::from_slice(&lines).into_iter();
+        records.map(|record| record.expect("the log is JSON")).collect()
+    }
 }
 
 async fn eventually(check: Check, what: &str, holds: impl AsyncFn() -> bool) {

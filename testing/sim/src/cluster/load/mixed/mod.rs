@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use keelhaul_client::{Client, Config, Quota};
+use keelhaul_client::{Client, Config, ErrorKind, Quota};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{QuotaRule, Revocation};
 use keelhaul_node::Role;
@@ -25,6 +25,7 @@ pub(crate) use self::helpers::Helper;
 use self::native::Target;
 use super::body::{Body, draw_stall};
 use super::{Phase, TENANT, is_in, scripts};
+use crate::cluster::credentials::TOKEN_LIFETIME;
 use crate::cluster::machine::Program;
 use crate::cluster::operator::{Operator, PATIENCE, POLL};
 use crate::cluster::trace::MOVING;
@@ -33,7 +34,7 @@ use crate::cluster::world::World;
 use crate::kernel;
 
 /// The counts that any long run must have, beside every pair of features.
-pub(crate) const EVENTS: [&str; 7] = [
+pub(crate) const EVENTS: [&str; 8] = [
     "model: Undo Done",
     "model: Undo ConditionFailed",
     "model: Remove Done",
@@ -41,6 +42,7 @@ pub(crate) const EVENTS: [&str; 7] = [
     "model: a mirror caught up",
     "model: a put was in the log",
     "model: a quota held",
+    "rollback: a backup was restored",
 ];
 
 const BUCKET: &str = "mixed";
@@ -49,7 +51,7 @@ const LOGS: &str = "logs";
 /// In the scripts' bucket.
 const ORIGINAL: &str = "original";
 /// None begins with another, so each has a feed of its own.
-const NAMES: [&str; 6] = ["a", "b/1", "b/2", "c/d/e", "f.mov", "g"];
+pub(crate) const NAMES: [&str; 6] = ["a", "b/1", "b/2", "c/d/e", "f.mov", "g"];
 
 /// Why an attempt has no answer.
 #[derive(Debug, Default)]
@@ -67,6 +69,8 @@ pub(crate) struct Mixed<'a> {
     front: SocketAddr,
     bucket: RefCell<Bucket>,
     actors: Vec<Actor>,
+    /// The bucket, or with no name, its whole tenant.
+    quota_of: &'static str,
     is_squeezed: Cell<bool>,
     /// The name and the version of each put that the log must show, unless the gateways have started
     /// more often than this by then.
@@ -94,11 +98,14 @@ impl<'a> Mixed<'a> {
         let config = |label: &str| world.client_config(TENANT, label.into());
         let front = world.add_client(Program::Helper(Helper::Front(config("front")).into()));
         let upload_time = plan.settings.multipart_expiry();
-        let bucket = Bucket::new(plan.features.clone(), upload_time, kernel::fraction().to_bits());
+        let mut bucket =
+            Bucket::new(plan.features.clone(), upload_time, kernel::fraction().to_bits());
+        bucket.has_library = true;
         let actor = |name| Actor { target: Target::new(name), model: RefCell::default() };
         let (is_squeezed, logged) = Default::default();
         let (bucket, actors) = (bucket.into(), NAMES.map(actor).into());
-        let mixed = Self { world, operator, front, bucket, actors, is_squeezed, logged };
+        let quota_of = kernel::pick(&[BUCKET, ""]);
+        let mixed = Self { world, operator, front, bucket, actors, quota_of, is_squeezed, logged };
         let settings = mixed.bucket.borrow_mut().first_settings();
         for setting in settings {
             mixed.run(&mixed.actors[0], Op::Configure(setting)).await;
@@ -135,10 +142,26 @@ impl<'a> Mixed<'a> {
         join_all(self.actors.iter().map(work)).await;
     }
 
+    /// The same, with only those that need no word from every gateway.
+    pub(crate) async fn work_under_siege(&self, calls: u32) {
+        self.bucket.borrow_mut().is_besieged = true;
+        self.work_for(calls).await;
+        self.bucket.borrow_mut().is_besieged = false;
+    }
+
+    /// Asks for each name, and so of every shard. That it has no object is an answer too.
+    pub(crate) async fn read_any_name(client: &Client) -> Vec<Result<(), ErrorKind>> {
+        let read = async |name| match client.head(BUCKET, name, None).await {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.kind()),
+            _ => Ok(()),
+        };
+        join_all(NAMES.map(read)).await
+    }
+
     /// The catalog has gone back in time, and has been put right.
     pub(crate) fn note_rollback(&self) {
         for Actor { model, .. } in &self.actors {
-            model.borrow_mut().note_recovery();
+            model.borrow_mut().note_recovery(&self.bucket.borrow());
             model.borrow_mut().meet(Feature::Restores);
         }
     }
@@ -167,7 +190,6 @@ impl<'a> Mixed<'a> {
         let (answer, glimpse) = join(self.insist(target, call), glimpse).await;
         let during = During(began, kernel::now());
         tracing::debug!("MODEL {name}: {call:?} gives {answer:?}, from {began:?}");
-        count(format!("model: {} {}", call.op.kind(), answer.kind()));
 
         let (mut model, mut bucket) = (model.borrow_mut(), self.bucket.borrow_mut());
         let verdict = model.judge(&mut bucket, (call, &answer), during);
@@ -181,7 +203,7 @@ impl<'a> Mixed<'a> {
         }
         let met = [(Feature::Moves, counted(MOVING) > moves), (Feature::Quotas, was_squeezed)];
         met.into_iter().filter(|it| it.1).for_each(|it| model.meet(it.0));
-        model.take_pairs().into_iter().for_each(count);
+        model.take_events().into_iter().for_each(count);
         answer
     }
 
@@ -213,7 +235,7 @@ impl<'a> Mixed<'a> {
     async fn send_as_guest(&self, target: &Target, call: &Call) -> Answer {
         let subject = format!("guest-{}", call.number);
         let config = self.world.client_config(TENANT, "guest".into());
-        let token = self.world.credentials.token_of(TENANT, &subject);
+        let token = self.world.credentials.token_of(TENANT, &subject, TOKEN_LIFETIME);
         let guest = Client::new(Config { token, connections: 1, ..config }).expect("it is valid");
         let write = tokio::spawn({
             let (guest, target, call) = (guest.clone(), target.clone(), call.clone());
@@ -233,7 +255,7 @@ impl<'a> Mixed<'a> {
     async fn squeeze(&self, by_count: Option<bool>) {
         let none_if = |is_meant| by_count.filter(|it| *it == is_meant).map(|_| 0);
         let quota = Some(Quota { objects: none_if(true), space_bytes: none_if(false) });
-        let rule = QuotaRule { tenant: TENANT.into(), bucket: BUCKET.into(), quota };
+        let rule = QuotaRule { tenant: TENANT.into(), bucket: self.quota_of.into(), quota };
         self.change_policy(Change::Quota(rule)).await;
         self.is_squeezed.set(by_count.is_some());
     }

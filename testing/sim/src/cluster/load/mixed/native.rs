@@ -6,12 +6,13 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use keelhaul_client::{
-    ChangeKind, Client, CompleteOptions, Condition, CopyOptions, DeleteOptions, ErrorKind,
-    FollowOptions, GetOptions, Key, LifecycleRule, Metadata, Multipart, MultipartId,
-    MultipartOptions, PartInfo, PutOptions, Result, Retention, SetOptions, TAGS_ATTRIBUTE,
-    UndoOptions, UndoOutcome, UndoTo, Undone, VersionEntry, VersionOptions, WatchFrom,
+    Client, CompleteOptions, Condition, CopyOptions, DeleteOptions, ErrorKind, FollowOptions,
+    GetOptions, Key, LifecycleRule, Metadata, Multipart, MultipartId, MultipartOptions, PartInfo,
+    PutOptions, Result, SetOptions, UndoOptions, UndoOutcome, UndoTo, Undone, VersionOptions,
+    WatchFrom,
 };
-use keelhaul_sim::model::{Answer, Call, Listed, Op, Seen, Sending, Setting, Sum, Test, Via};
+use keelhaul_model::object::Edit;
+use keelhaul_sim::model::{Answer, Call, Listed, Op, Sending, Setting, Sum, Test, Via};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
@@ -19,10 +20,6 @@ use super::{BUCKET, Failure, LOGS, MIRRORED, ORIGINAL};
 use crate::cluster::load::body::{Body, draw_stall};
 use crate::cluster::load::scripts;
 use crate::kernel;
-
-const LABEL: &str = "label";
-/// The date of every retention, which is only shown.
-const UNTIL_MS: u64 = 4_000_000_000_000;
 
 /// A name, and what an application remembers of it.
 #[derive(Clone)]
@@ -74,19 +71,10 @@ impl Target {
 
     async fn write(&self, client: &Client, call: &Call, body: Body) -> Result<Answer> {
         let (name, key) = (self.name, Some(Key::new(call.number.to_string())));
-        let attribute = |name: &str, text: String| [(name.to_owned(), text)];
-        let label = attribute(LABEL, call.number.to_string());
-        let metadata = Metadata { attributes: label.clone().into(), ..Metadata::default() };
-        let set = async |version_id, options: SetOptions| {
-            let is_new = !options.in_place;
-            let options = SetOptions { key: key.clone(), version_id, ..options };
-            Result::<_>::Ok(Some(client.set(BUCKET, name, options).await?.id()).filter(|_| is_new))
-        };
-        let in_place = SetOptions { in_place: true, ..SetOptions::default() };
+        let (metadata, retention) = (call.metadata(), call.retention());
         Ok(Answer::Done(match call.op.clone() {
-            Op::Put { sending, test, retention, .. } => {
-                let left = |it: Duration| Retention { until_ms: UNTIL_MS, left_ms: millis(it) };
-                let (condition, retention) = (condition(test), retention.map(left));
+            Op::Put { sending, test, .. } => {
+                let condition = condition(test);
                 Some(if sending == Sending::Copied {
                     let metadata = Some(metadata);
                     let options =
@@ -102,18 +90,14 @@ impl Target {
                 let options = DeleteOptions { key, condition: condition(test), always_mark };
                 client.delete_and_describe(BUCKET, name, options).await?.marker.map(|it| it.id())
             }
-            Op::Relabel { id } => {
-                set(id, SetOptions { attributes: label.into(), ..Default::default() }).await?
-            }
-            Op::Tag { id } => {
-                let attributes = attribute(TAGS_ATTRIBUTE, format!("call={}", call.number)).into();
-                set(id, SetOptions { attributes, ..in_place }).await?
-            }
-            Op::Retain { id, time } => {
-                set(Some(id), SetOptions { retention_ms: Some(millis(time)), ..in_place }).await?
-            }
-            Op::Undo { id, latest, .. } => {
-                set(Some(id), SetOptions { if_latest: Some(latest), ..Default::default() }).await?
+            Op::Relabel { .. } | Op::Tag { .. } | Op::Retain { .. } | Op::Undo { .. } => {
+                let edit = call.edit().expect("it is a set");
+                let Edit { version_id, if_latest, in_place, retention_ms, .. } = edit;
+                let attributes = edit.add.unwrap_or_default().attributes.to_map();
+                let options =
+                    SetOptions { key, version_id, if_latest, attributes, ..Default::default() };
+                let options = SetOptions { in_place, retention_ms, ..options };
+                Some(client.set(BUCKET, name, options).await?.id()).filter(|_| !in_place)
             }
             Op::Remove { id }
                 if client.remove_version(BUCKET, name, id, key.clone()).await?.found =>
@@ -176,14 +160,9 @@ impl Target {
                 let prefix = self.name.into();
                 let options = VersionOptions { prefix, limit, exact: true, ..Default::default() };
                 let entries = client.list_versions(BUCKET, options);
-                Answer::Versions(entries.map_ok(listed).try_collect().await?)
+                Answer::Versions(entries.map_ok(Listed::from).try_collect().await?)
             }
-            Op::ListParts { upload } => {
-                let sum = |it: PartInfo| (it.number, Sum(it.size, it.checksum));
-                Answer::Parts(
-                    self.upload(client, upload).parts().await?.into_iter().map(sum).collect(),
-                )
-            }
+            Op::ListParts { upload } => Answer::parts(self.upload(client, upload).parts().await?),
             Op::ReadFeed => self.read_feed(client).await?,
             Op::Configure(setting) => {
                 configure(client, setting).await.map(|()| Answer::Done(None))?
@@ -195,7 +174,7 @@ impl Target {
     async fn get(&self, client: &Client, bucket: &str, options: GetOptions) -> Result<Answer> {
         let download = client.get(bucket, self.name, options).await?;
         let metadata = download.info().metadata.clone().unwrap_or_default();
-        Ok(read(&download.bytes().await?, &metadata))
+        Ok(Answer::read(&download.bytes().await?, &metadata))
     }
 
     /// Reads or follows the name, slowly perhaps, and gives what it has seen if that ends well.
@@ -211,13 +190,13 @@ impl Target {
             };
             let metadata = download.info().metadata.clone().unwrap_or_default();
             sleep(draw_stall() / 4).await;
-            return Some(read(&download.bytes().await.ok()?, &metadata));
+            return Some(Answer::read(&download.bytes().await.ok()?, &metadata));
         }
         let options = FollowOptions { wait: draw_stall() / 4, offset: 0 };
         let follow = client.follow(BUCKET, self.name, options).await.ok()?;
         let metadata = follow.metadata().clone();
         let pieces: Vec<_> = follow.into_stream().try_collect().await.ok()?;
-        Some(read(&pieces.concat(), &metadata))
+        Some(Answer::read(&pieces.concat(), &metadata))
     }
 
     async fn undo(&self, client: &Client, id: u64) -> Result<Answer> {
@@ -239,12 +218,10 @@ impl Target {
                 Err(error) if error.kind() == ErrorKind::CursorExpired => break,
                 page => page?,
             };
-            let sizes =
-                page.changes.iter().map(|it| (it.kind() == ChangeKind::Put).then_some(it.size));
-            changes.extend(sizes);
+            changes.extend(page.changes);
             if !page.more {
                 *self.cursor.lock() = Some(page.cursor);
-                return Ok(Answer::Changes(changes));
+                return Ok(Answer::changes(&changes));
             }
             next = Some(page.cursor);
         }
@@ -294,26 +271,4 @@ fn condition(test: Test) -> Option<Condition> {
         Test::Absent => Some(Condition::Absent),
         Test::Number(number) => Some(Condition::Version(number)),
     }
-}
-
-fn read(bytes: &[u8], Metadata { attributes, .. }: &Metadata) -> Answer {
-    let number = |name| attributes.get(name)?.trim_start_matches("call=").parse().ok();
-    let (label, tag) = (number(LABEL).unwrap_or(0), Some(number(TAGS_ATTRIBUTE).unwrap_or(0)));
-    Answer::Read(Seen { sum: Sum::of(bytes), label, tag })
-}
-
-fn listed(VersionEntry { object, marker, replaced_ms, .. }: VersionEntry) -> Listed {
-    let info = object.unwrap_or_default();
-    Listed {
-        id: info.id(),
-        number: info.version,
-        sum: (!marker).then_some(Sum(info.size, info.checksum)),
-        versioned: info.versioned,
-        is_latest: replaced_ms.is_none(),
-        retention: Duration::from_millis(info.retention_ms),
-    }
-}
-
-fn millis(time: Duration) -> u64 {
-    time.as_millis() as u64
 }
