@@ -658,6 +658,7 @@
 - [A refusal was taken for "no such object", and a missing bucket hid other failures](bugs/refusal-is-taken-for-no-object.md).
 - [An S3 request of two commits was refused after the first](bugs/refused-after-the-first-commit.md). A key without `manage` saved an unlocked object, and got a `500`.
 - [Operators' commands changed things before they were refused](bugs/refused-commands-change-things.md).
+- [Tasks that piped a download into an upload took every slot, and all failed](bugs/relays-take-every-slot.md).
 - [The removal of two dead machines did not end after a power cut](bugs/removal-after-a-power-cut-does-not-end.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [A repeated `cp` to another cluster failed once its source had changed](bugs/repeated-cp-to-another-cluster-fails.md).

@@ -59,6 +59,7 @@ func (r *inflow) openFirst(open func() error) error {
 		}
 	}
 	r.op.progressed()
+	r.op.isResumed = true
 	r.op.clock.WaitsUntil, r.lastRead = time.Time{}, time.Now()
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -50,6 +51,8 @@ type operation struct {
 	load       *health.Load // of its connection, while it is small and has no answer
 	failures   int          // since the last progress
 	clock      *mux.Clock
+	counted    *atomic.Int32 // the count of open transfers that includes its stream
+	isResumed  bool          // it is a download that has had a stream
 	wasRetried bool
 	wasRekeyed bool
 	doubt      doubt
@@ -88,7 +91,8 @@ func (o *operation) open(opening mux.Opening) error {
 		avoid = avoidance{o.gateway, o.lacking}
 	}
 	isUndated := o.key != nil && len(o.key.Id) == 0
-	conn, err := o.enqueue(opening, avoid)
+	began, transfer := time.Now(), o.transfer()
+	conn, err := o.enqueue(opening, avoid, nil)
 	for since := time.Now(); err == nil && !o.stream.AwaitSlot(min(answerTime, time.Until(o.clock.Limit()))); {
 		// A transfer only waits its turn while those that have the slots are moving.
 		if !opening.Small && o.client.pool.any(func(state mux.State) bool { return state.MovedAt.After(since) }) {
@@ -99,12 +103,21 @@ func (o *operation) open(opening mux.Opening) error {
 			o.redate()
 		}
 		isLate := !time.Now().Before(o.clock.Limit())
-		if (isLate || o.client.pool.hasRoomBeside(conn, avoid, opening.Small)) && o.stream.Withdraw() {
+		hasRoom := o.client.pool.hasRoomBeside(conn, avoid, opening.Small)
+		var spare *connection
+		if !hasRoom && !opening.Small && transfer != noTransfer && time.Since(began) >= settleTime {
+			spare = o.client.pool.spare(transfer)
+		}
+		if (isLate || hasRoom || (spare != nil && spare != conn)) && o.stream.Withdraw() {
 			if o.hangUp(false); isLate {
 				return mux.ErrNoSlot
 			}
-			conn, err = o.enqueue(opening, avoid)
+			conn, err = o.enqueue(opening, avoid, spare)
 		}
+	}
+	if err == nil && transfer != noTransfer && o.counted == nil {
+		o.counted, _ = o.client.pool.spares.counts(transfer)
+		o.counted.Add(1)
 	}
 	if o.opened.Before(o.clock.WaitsUntil) { // the request was made before the wait for a slot
 		o.clock.Allow(time.Since(o.opened))
@@ -121,14 +134,15 @@ func (o *operation) redate() {
 	}
 }
 
-// enqueue makes the attempt's stream, in the best connection.
-func (o *operation) enqueue(opening mux.Opening, avoid avoidance) (*connection, error) {
+// enqueue makes the attempt's stream, in conn, or in the best connection if that is nil.
+func (o *operation) enqueue(opening mux.Opening, avoid avoidance, conn *connection) (_ *connection, err error) {
 	opening.Clock = o.clock
-	conn, err := o.client.pool.get(o.ctx, avoid, opening.Small, o.clock)
-	if err != nil {
-		return nil, err
+	if conn == nil {
+		if conn, err = o.client.pool.get(o.ctx, avoid, opening.Small, o.clock); err != nil {
+			return nil, err
+		}
+		defer conn.opening.Add(-1)
 	}
-	defer conn.opening.Add(-1)
 	if o.key != nil && len(o.key.Id) == 0 { // only now is the gateways' clock known (O-16)
 		o.key.Id, o.key.IssuedMs = make([]byte, 16), uint64(o.client.pool.now().UnixMilli())
 		o.key.Origin = conn.origin
@@ -194,6 +208,10 @@ func (o *operation) hangUp(turnedDown bool) {
 	}
 	o.stopTiming()
 	o.stopSearching()
+	if o.counted != nil {
+		o.counted.Add(-1)
+		o.counted = nil
+	}
 	o.stream.Close()
 	open, end := o.stream.Sent()
 	o.stream = nil

@@ -64,6 +64,8 @@ type connection struct {
 	// opening counts the streams that it was chosen for and does not have yet. Without them, every call of
 	// a burst would take the same connection for the emptiest.
 	opening atomic.Int32
+	// spareFor is set in a spare, which takes no other streams.
+	spareFor transfer
 
 	// The rest is guarded by pool.mu.
 	status     status
@@ -87,6 +89,7 @@ type pool struct {
 	stripe      stripeSize
 	monitoring  sync.Once
 	turns       turns
+	spares      spares
 	pulse       mux.Pulse
 	smallBegan  chan struct{} // wakes watchForStalls
 	clockOffset atomic.Int64  // the gateways' clock less ours, in milliseconds (O-2)
@@ -218,7 +221,7 @@ func (p *pool) choose(avoid avoidance, small bool) (best *connection, ideal bool
 	}
 	now, candidates := time.Now(), make([]candidate, 0, 8)
 	for _, c := range p.open {
-		if state := c.State(); state.Usable {
+		if state := c.State(); state.Usable && c.spareFor == noTransfer {
 			standing := 4 * int(c.status)
 			if c.gateway == avoid.last {
 				standing++
@@ -272,7 +275,7 @@ func (p *pool) usable() (connections []*connection, excess map[*gateway]int) {
 		excess[g] = -g.assigned
 	}
 	for _, c := range p.open {
-		if c.State().Usable {
+		if c.State().Usable && c.spareFor == noTransfer {
 			connections = append(connections, c)
 			excess[c.gateway]++
 		}
@@ -346,12 +349,17 @@ func (p *pool) grow(avoid *gateway) {
 		p.searchPause = min(max(2*p.searchPause, firstSearchPause), maxSearchPause)
 		p.searchAt = now.Add(p.searchPause + rand.N(p.searchPause))
 	}
-	hello := &pb.Hello{Token: p.config.latestToken(), Label: p.config.Label, ReservedSlots: true}
-	hello.Stays = p.config.NoDiscovery && len(p.config.Gateways) == 1
+	hello := p.hello()
 	if p.unassigned {
 		hello.Homes = uint32(p.config.Connections)
 	}
 	go p.dial(chosen, encode(hello))
+}
+
+func (p *pool) hello() *pb.Hello {
+	hello := &pb.Hello{Token: p.config.latestToken(), Label: p.config.Label, ReservedSlots: true}
+	hello.Stays = p.config.NoDiscovery && len(p.config.Gateways) == 1
+	return hello
 }
 
 func nextReturn(now time.Time) time.Time { return now.Add(settleTime + rand.N(settleTime)) }

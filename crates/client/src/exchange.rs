@@ -11,7 +11,7 @@ use keelhaul_mux::{Block, ClientStream, Repeatable};
 
 use crate::doubt::NoEffect;
 use crate::error::Fault;
-use crate::pool::{Link, Outstanding};
+use crate::pool::{Link, Outstanding, Presence};
 use crate::{Attempt, AttemptOutcome, Key, Observer};
 
 /// An open stream. Dropping it cancels the attempt.
@@ -24,6 +24,7 @@ pub(crate) struct Exchange {
     ended_write: bool,
     /// Set while this counts as a small operation that waits for its answer.
     outstanding: Option<Outstanding>,
+    _presence: Option<Presence>,
     trace: Option<Box<Trace>>,
 }
 
@@ -34,13 +35,19 @@ struct Trace {
 }
 
 impl Exchange {
-    pub(crate) fn new(stream: ClientStream, link: &Link, outstanding: Option<Outstanding>) -> Self {
+    pub(crate) fn new(
+        stream: ClientStream,
+        link: &Link,
+        outstanding: Option<Outstanding>,
+        presence: Option<Presence>,
+    ) -> Self {
         Self {
             stream,
             gateway: link.gateway.clone(),
             is_small: outstanding.is_some(),
             ended_write: false,
             outstanding,
+            _presence: presence,
             trace: None,
         }
     }

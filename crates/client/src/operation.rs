@@ -18,7 +18,7 @@ use tokio::time::{sleep_until, timeout_at};
 use crate::doubt::{Doubt, NoEffect};
 use crate::error::{Error, Fault, Result};
 use crate::exchange::Exchange;
-use crate::pool::{Link, Route};
+use crate::pool::{Link, Route, Transfer};
 use crate::retry::Retry;
 use crate::timing::ANSWER_TIME;
 use crate::{Client, Key};
@@ -34,6 +34,8 @@ pub(crate) struct Operation {
     pub(crate) doubt: Doubt,
     /// This is a put, which can be taken back until its end mark has left.
     is_put: bool,
+    /// This is a download that has had a stream.
+    pub(crate) is_resumed: bool,
     /// The first answer about its bucket's generation did not let it go on (O-74).
     asks_again: bool,
     /// The gateway that turned the last attempt down.
@@ -138,11 +140,20 @@ impl Operation {
             effect,
             doubt: Doubt::default(),
             is_put: false,
+            is_resumed: false,
             asks_again: false,
             avoid: None,
             lacking: None,
             has_gone_back: false,
             place: Place::default(),
+        }
+    }
+
+    fn transfer(&self, opening: &Opening) -> Option<Transfer> {
+        match opening.expects_body {
+            true if self.is_resumed => Some(Transfer::Resumed),
+            true => Some(Transfer::Download),
+            false => self.is_put.then_some(Transfer::Upload),
         }
     }
 
@@ -162,6 +173,7 @@ impl Operation {
             lacking: self.lacking.as_deref(),
             is_small: opening.is_small,
         };
+        let transfer = self.transfer(&opening);
         let (stream, link) =
             match self.client.pool().try_open(route, |link| frame.on(link, self.retry.limit())) {
                 Some(opened) => opened,
@@ -179,7 +191,7 @@ impl Operation {
                     let (frame, frame_limit) = (frame.clone(), limit.clone());
                     let open = move |link: &Link| frame.on(link, frame_limit());
                     // Boxed, so that the many streams that never wait do not carry room for waiting.
-                    let opened = Box::pin(pool.open(route, open, limit)).await;
+                    let opened = Box::pin(pool.open(route, transfer, open, limit)).await;
                     self.retry.leave_out(queued());
                     match opened {
                         Ok(opened) => opened,
@@ -206,7 +218,8 @@ impl Operation {
         self.place = stream.place();
         let key = self.key().cloned().or_else(|| frame.dated.lock().take());
         let outstanding = opening.is_small.then(|| self.client.pool().begin_small(&link));
-        let mut exchange = Exchange::new(stream, &link, outstanding);
+        let presence = transfer.map(|it| self.client.pool().count_open(it));
+        let mut exchange = Exchange::new(stream, &link, outstanding, presence);
         if let Some(observer) = self.client.observer.clone() {
             exchange.trace(observer, &link, self.id, key.clone(), started);
         }

@@ -28,6 +28,7 @@ mod patience;
 mod places;
 mod ranges;
 mod recovery;
+mod relays;
 mod resting_uploads;
 mod s3_front;
 mod shell;

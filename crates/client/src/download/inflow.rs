@@ -85,6 +85,7 @@ impl Inflow {
         operation: &mut Operation,
         fault: Option<Fault>,
     ) -> Result<()> {
+        operation.is_resumed = true;
         match (self.take(), fault) {
             (Some(exchange), Some(fault)) => operation.recover(exchange, fault).await,
             (None, Some(Fault::Fatal(error))) => Err(error),

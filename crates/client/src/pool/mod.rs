@@ -15,6 +15,7 @@ mod monitor;
 mod pacing;
 mod pulse;
 mod route;
+mod spares;
 mod stalls;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -22,6 +23,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::{BoxFuture, OptionFuture};
 use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_model::ErrorKind;
 use keelhaul_mux::{Budget, ClientStream, Open};
@@ -40,6 +42,8 @@ use self::pacing::Turns;
 pub(crate) use self::pulse::Pulse;
 use self::route::Candidate;
 pub(crate) use self::route::Route;
+use self::spares::Spares;
+pub(crate) use self::spares::{Presence, Transfer};
 use crate::stripe::StripeSize;
 use crate::{Config, Error, Observer, Result};
 
@@ -54,6 +58,7 @@ const KEEPING_STREAMS: usize = 4;
 pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,
     detour: Detour,
+    spares: Spares,
     pub(crate) turns: Turns,
     /// A permit for each stream that may keep a version for a reader of ranges.
     pub(crate) keeping: Semaphore,
@@ -110,6 +115,7 @@ impl Pool {
         let pool = Arc::new(Self {
             subchannels: (0..config.connections).map(|_| Subchannel::default()).collect(),
             detour: Detour::default(),
+            spares: Spares::default(),
             turns: Turns::new(),
             keeping: Semaphore::new(KEEPING_STREAMS),
             pulse: Arc::new(Pulse::new()),
@@ -237,15 +243,26 @@ impl Pool {
     pub(crate) async fn open(
         self: Arc<Self>,
         route: Route<'_>,
+        transfer: Option<Transfer>,
         open: impl Fn(&Link) -> Open + Send + Sync + 'static,
         limit: impl Fn() -> Instant + Send + 'static,
     ) -> Result<(ClientStream, Arc<Link>)> {
         let Route { subchannel, is_small, .. } = route;
         let [avoid, lacking] = [route.avoid, route.lacking].map(|it| it.map(Box::<str>::from));
-        let mut waiting = Box::pin(async move {
+        // Its type is erased, or its callers' would be too deep for the compiler.
+        let mut waiting: BoxFuture<_> = Box::pin(async move {
             let (avoid, lacking) = (avoid.as_deref(), lacking.as_deref());
             let route = Route { subchannel, is_small, avoid, lacking };
-            let mut opening = std::pin::pin!(self.wait_and_open(route, open));
+            let mut opening = std::pin::pin!(async {
+                let spare = transfer.filter(|_| !is_small);
+                // Boxed, so that small operations do not carry room for a dial.
+                let spare = spare.map(|it| Box::pin(self.open_on_spare(it, &open)));
+                tokio::select! {
+                    biased;
+                    opened = self.wait_and_open(route, &open) => opened,
+                    Some(opened) = OptionFuture::from(spare) => Ok(opened),
+                }
+            });
             loop {
                 match timeout_at(limit(), &mut opening).await {
                     Ok(opened) => return opened,
@@ -263,6 +280,26 @@ impl Pool {
             // Nobody can tell how far it had got.
             Err(stopped) => Err(Error::new(ErrorKind::OutcomeUnknown, stopped.to_string())),
         }
+    }
+
+    pub(crate) fn count_open(&self, transfer: Transfer) -> Presence {
+        self.spares.count_open(transfer)
+    }
+
+    async fn open_on_spare(
+        &self,
+        transfer: Transfer,
+        open: impl Fn(&Link) -> Open,
+    ) -> (ClientStream, Arc<Link>) {
+        let good_link = || self.links().find(|it| it.is_good());
+        let (stream, link) =
+            self.spares.open(transfer, (&self.directory, &self.pulse), good_link, open).await;
+        // The monitor watches over the streams of these.
+        let mut watched = self.subchannels[link.subchannel].retiring.lock();
+        if !watched.iter().any(|it| Arc::ptr_eq(it, &link)) {
+            watched.push(link.clone());
+        }
+        (stream, link)
     }
 
     /// The connection to try without waiting, if that would pass nobody in the queue.

@@ -1,0 +1,44 @@
+//! Tasks that take every slot, and each pipe a download into an upload.
+
+use futures::future::join_all;
+use keelhaul_client::Download;
+use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::{Cluster, MIB, random_bytes};
+
+/// With `download_first`, downloads take every slot. Otherwise uploads do.
+async fn relay_all(tasks: usize, download_first: bool) {
+    let cluster = Cluster::builder().set("gateway.max_streams=2").serve();
+    let farm = &Farm::on(cluster, |config| config.connections = 1).await;
+    let master = &random_bytes(1, 4 * MIB);
+    farm.put("master", master).await;
+    let slow = farm.client.with_read_ahead(256 << 10);
+    let open = async || slow.get(BUCKET, "master", Default::default()).await.unwrap();
+    let relay = async |number: usize| {
+        let name = format!("copy-{number}");
+        let early: Option<Download> = if download_first { Some(open().await) } else { None };
+        let mut upload = farm.client.upload(BUCKET, &name, None, Default::default());
+        let leader = if download_first { 0 } else { 2 * MIB };
+        upload.write(master.slice(..leader)).await.unwrap();
+        let mut download = match early {
+            Some(download) => download,
+            None => open().await,
+        };
+        while let Some(chunk) = download.next().await.unwrap() {
+            upload.write(chunk.to_vec()).await.unwrap();
+        }
+        upload.finish().await.unwrap();
+        let copy = farm.client.get(BUCKET, &name, Default::default()).await.unwrap();
+        assert!(copy.bytes().await.unwrap() == [&master[..leader], master].concat());
+    };
+    join_all((0..tasks).map(relay)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_j_uploads_pass_the_downloads_that_wait_for_them() {
+    relay_all(7, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_j_downloads_pass_the_uploads_that_wait_for_them() {
+    relay_all(2, false).await;
+}
