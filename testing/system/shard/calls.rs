@@ -23,7 +23,7 @@ pub(crate) type Rows = BTreeMap<Bytes, Bytes>;
 const ATTEMPT: Duration = Duration::from_secs(2);
 
 /// The first byte of a command, and two answers, as the catalog encodes them.
-const FORMAT: u8 = 4;
+const FORMAT: u8 = 5;
 const DONE: &[u8] = &[FORMAT, 0x0a, 0];
 const DECLINED: &[u8] = &[FORMAT, 0x12, 0];
 
