@@ -4,6 +4,7 @@
 
 ## Decisions
 
+- [Storage nodes keep an archive of each shard's log](archive-of-the-log.md).
 - [What the fixes to the known bugs cost](cost-of-the-fixes.md).
 - [One model for every feature](one-model.md).
 - [A download keeps its version](pinned-versions.md).

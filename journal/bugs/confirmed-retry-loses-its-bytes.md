@@ -1,5 +1,7 @@
 # A retry that an old copy had confirmed lost its bytes in a recovery
 
+**Status:** fixed. [The archive](../archive-of-the-log.md) has since replaced the successions.
+
 **Found by** the simulator, whose operator was then taught to [avoid the case](../simulating-rollbacks.md).
 
 **How it showed.** A put committed, and its shard went back before any note had left. The copy confirmed the retry, which had chunks of its own, and collected
@@ -7,7 +9,7 @@ the first attempt's. The other folders were put back and recovered. The object t
 
 **Cause.** That chunks are orphans is proven for only one history of a shard. A recovery may take the other.
 
-**Fix.** The keeper leaves [a succession](../../docs/design/rollback.md#successions) before it frees the orphans of a name that has an object. The load takes it if
+**Fix.** The keeper leaves a succession before it frees the orphans of a name that has an object. The load takes it if
 any chunk of the salvaged record is among them, and it is a later version or has the same size and checksum. The retry may have resumed, so the first chunk alone would not do.
 
 We considered sparing orphans after a cold opening until every witness has been heard. But no witness may ever know of the first attempt.

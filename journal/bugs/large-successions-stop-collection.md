@@ -1,5 +1,7 @@
 # Large successions stopped all collection
 
+**Status:** fixed. [The archive](../archive-of-the-log.md) has since replaced the successions.
+
 **Found by** an independent check of the promises.
 
 **How it showed.** One tenant set each of 200 names of 1,000 bytes 32 times, with chosen keys, and removed an old version. Another's deleted bytes were then never freed, and the status was healthy.

@@ -1,6 +1,6 @@
 # A recovery that loses a delete lists the object again, with no bytes
 
-**Status:** open. A fix exists and has not failed. It is held back because it changes what is stored.
+**Status:** fixed. [The archive](../archive-of-the-log.md) has since replaced the successions.
 
 **Found by** reading, as what was left of [the fix for a lost overwrite](recovery-leaves-neither-version.md).
 
@@ -18,6 +18,6 @@ It still needs:
 - Tests of buckets that keep versions, where it puts a marker in the object's place, and a report that counts the names which it drops.
 - A measure of its cost. Deletes would share the log's room with overwrites, whose successions are the ones that save data.
 
-**Test.** [Its script](../../testing/known-bugs/guarantees/lost-delete-brings-back-an-object-with-no-bytes.py) is expected to fail.
+**Test.** Its script is expected to fail.
 
 **Topic:** In the catalog.

@@ -1,5 +1,7 @@
 # A recovery that loses an overwrite left neither version
 
+**Status:** fixed. [The archive](../archive-of-the-log.md) has since replaced the successions.
+
 **Found by** an independent test of admitted limits.
 
 **How it showed.** All members of a shard were put back on old disks, more than `grace` after an overwrite. The old record came

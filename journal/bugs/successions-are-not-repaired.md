@@ -1,5 +1,7 @@
 # Successions were lost with their disks, and pushed out by a drain
 
+**Status:** fixed. [The archive](../archive-of-the-log.md) has since replaced the successions.
+
 **Found by** independent tests of [the successions](recovery-leaves-neither-version.md).
 
 **How it showed.** After each storage disk had been emptied and refilled in turn, a restore left overwritten names with neither version.

@@ -42,7 +42,7 @@ pub use client::request::{Source, WriteRequest};
 pub use client::revocation::Author;
 pub use client::revoked_urls::UrlPage;
 pub use client::scanner::{Cursor, Garbage, MultipartState, Page, Reference, Scanner, Unfinished};
-pub use client::succession::Succession;
+pub use client::snapshot::{Reached, Tables};
 pub use client::usage::totals::Totals;
 pub use client::versions::SetRequest;
 pub use client::waiter::Waiter;

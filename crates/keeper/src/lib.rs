@@ -17,6 +17,7 @@
 //! | drops a group from a node | the node refuses if it has heard of a later epoch |
 //! | moves a key range | each step compares what the last one left in the shards |
 
+mod archive;
 mod compare;
 mod config;
 mod domains;
@@ -43,7 +44,6 @@ mod stalls;
 mod state;
 pub mod status;
 mod storage_admin;
-mod successions;
 mod survey;
 mod timers;
 mod usage_metrics;
@@ -89,7 +89,6 @@ pub async fn run(
         map_edits: Default::default(),
         moved: Default::default(),
         stalls: Default::default(),
-        counted_disks: Default::default(),
         unreached_node: Default::default(),
         reaches: Default::default(),
         proof_failed_at: Default::default(),

@@ -39,8 +39,6 @@ impl OwnStatus {
             Some("it cannot read the cluster map, and so cannot lead".to_owned())
         } else if let Some(name) = &*keeper.unreached_node.lock() {
             Some(format!("it cannot reach {name}"))
-        } else if let Some(name) = expected.and_then(|_| keeper.counted_disks.replaced(&map)) {
-            Some(format!("it has yet to make up for the successions on the former disk of {name}"))
         } else if roster.revision >= map.roster_revision {
             roster.check(&map).err().map(|error| format!("its config has a {error}"))
         } else {

@@ -10,7 +10,7 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_catalog::{Garbage, Succession};
+use keelhaul_catalog::Garbage;
 use keelhaul_model::GroupId;
 use keelhaul_model::chunk::{Chunk, ChunkId, Layout, Owner, UploadId};
 use keelhaul_model::column::Holder;
@@ -20,7 +20,7 @@ use tokio::time::{Instant, timeout};
 use crate::storage_admin::IDS_PER_REMOVE;
 use crate::timers::{REQUEST_TIMEOUT, ROUND};
 use crate::walk::{ChunkKey, Copies};
-use crate::{Error, Keeper, successions};
+use crate::{Error, Keeper};
 
 /// Catalog calls in flight. They are batched, so many cost little more than one.
 pub(crate) const PARALLEL_PROOFS: usize = 64;
@@ -92,21 +92,11 @@ impl Reclaimer<'_> {
         let chunks = reads.buffer_unordered(PARALLEL_MANIFESTS).concat().await;
         let uploads = uploads_of(chunks.iter().map(ChunkKey::of));
         let collector = self.0.catalog.collector();
-        let orphans =
-            unnamed(&chunks, &self.named_by(&collector.collect(notes, &uploads).await?).await?);
-        let ids = orphans.iter().map(|it| it.key.id()).collect();
-        self.record(collector.succession(&notes[0].owner, ids).await?.as_slice()).await?;
-        Ok(orphans)
-    }
-
-    async fn record(self, all: &[Succession]) -> Result<(), Error> {
-        Ok(successions::record(&self.0.storage, &self.0.map(), &Succession::pages(all)).await?)
+        Ok(unnamed(&chunks, &self.named_by(&collector.collect(notes, &uploads).await?).await?))
     }
 
     /// The same for the notes of replaced and deleted versions, all of whose chunks can go.
     pub(crate) async fn condemn_versions(self, notes: &[Garbage]) -> Result<Vec<Condemned>, Error> {
-        let pages = self.0.catalog.collector().successions(notes).await?;
-        successions::record(&self.0.storage, &self.0.map(), &pages).await?;
         self.0.catalog.collector().remove_notes(notes).await?;
         let mut condemned = Vec::with_capacity(notes.len());
         for note in notes {
@@ -240,10 +230,7 @@ impl Reclaimer<'_> {
         let prove = async |(owner, keys)| {
             let owner = &owner;
             let orphans = async {
-                let keys =
-                    self.orphans_among(owner, self.over(owner, keys, &abandoned).await?).await?;
-                let ids = keys.iter().map(|key| key.id()).collect();
-                Ok((keys, self.0.catalog.collector().succession(owner, ids).await?))
+                self.orphans_among(owner, self.over(owner, keys, &abandoned).await?).await
             };
             let spare = |error: &Error| tracing::debug!(%error, "sparing a name's chunks");
             let proof =
@@ -255,13 +242,7 @@ impl Reclaimer<'_> {
         };
         let proofs =
             futures::stream::iter(by_name(candidates)).map(prove).buffer_unordered(PARALLEL_PROOFS);
-        let mut proofs: Vec<_> = proofs.scan((), |(), proof| ready(proof)).collect().await;
-        let successions = Vec::from_iter(proofs.iter().filter_map(|it| it.1.clone()));
-        if let Err(error) = self.record(&successions).await {
-            tracing::debug!(%error, "sparing the orphans of names that have objects");
-            proofs.retain(|(_, succession)| succession.is_none());
-        }
-        proofs.into_iter().flat_map(|(keys, _)| keys).collect()
+        proofs.scan((), |(), proof| ready(proof)).flat_map(futures::stream::iter).collect().await
     }
 
     /// Those of `keys` whose uploads are fenced, or are `abandoned` and hold no checkpoint.

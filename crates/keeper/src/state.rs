@@ -29,7 +29,6 @@ pub(crate) struct Keeper {
     /// The epoch of each group's latest move that this keeper has seen to its end.
     pub(crate) moved: parking_lot::Mutex<HashMap<GroupId, Epoch>>,
     pub(crate) stalls: stalls::Stalls,
-    pub(crate) counted_disks: crate::successions::CountedDisks,
     /// See [`OwnStatus::reaches`](own_status::OwnStatus::reaches).
     pub(crate) reaches: parking_lot::Mutex<Option<usize>>,
     /// A storage node that is up, and that this keeper has kept failing to reach.

@@ -52,6 +52,8 @@ pub struct Report {
     pub scheme: String,
     /// Those of `bytes` that are erasure-coded.
     pub coded_bytes: u64,
+    #[serde(default)]
+    pub archive: ArchiveReport,
     pub groups: usize,
     pub moving_groups: usize,
     pub map_epoch: Epoch,
@@ -70,6 +72,15 @@ pub struct Report {
     pub reported_by: String,
     pub shards: Vec<ShardReport>,
     pub nodes: Vec<NodeReport>,
+}
+
+/// The storage nodes' archive of the catalog, from which a recovery rebuilds shards.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct ArchiveReport {
+    /// What it takes on the nodes that answer, with all its copies.
+    pub bytes: u64,
+    /// Each shard whose archive may not survive the loss of a failure domain, and why.
+    pub awaited: Vec<String>,
 }
 
 /// What tenants hold.

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use keelhaul_catalog::transport::recovery::{Place, Successions};
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
@@ -16,6 +15,7 @@ use keelhaul_model::chunk::{
 };
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
+use keelhaul_model::note::{ArchiveRequest, Shelf, archive_request};
 use keelhaul_model::{Epoch, Error, ErrorKind, GroupId, NodeId, Priority, digest_changes};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
@@ -155,12 +155,13 @@ impl StorageAdmin {
         self.ask(node, Operation::DropGroup(DropGroup { column, epoch }), FETCH_TIMEOUT).await
     }
 
-    pub(crate) async fn keep_successions(&self, node: NodeId, page: &[u8]) -> Result<(), Error> {
-        self.ask_with(node, Operation::KeepSuccessions(true), page, REQUEST_TIMEOUT).await
-    }
-
-    pub(crate) async fn hand_over(&self, node: NodeId, from: Place) -> Result<Successions, Error> {
-        self.ask(node, Operation::HandOver(from.encode_to_vec()), REQUEST_TIMEOUT).await
+    pub(crate) async fn tend_archive(
+        &self,
+        node: NodeId,
+        step: archive_request::Step,
+    ) -> Result<Shelf, Error> {
+        let request = ArchiveRequest { step: Some(step) }.encode_to_vec();
+        self.ask_with(node, Operation::Archive(true), &request, REQUEST_TIMEOUT).await
     }
 
     /// Every chunk that `layout` names. It reads the layout's manifests, if there are any.

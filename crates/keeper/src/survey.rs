@@ -35,11 +35,12 @@ pub(crate) struct GroupSurvey {
 }
 
 impl Survey {
-    /// The nodes that drain in `map`, and that have yet to hand their successions over, and can.
-    pub(crate) fn owing_successions<'a>(&self, map: &'a ClusterMap) -> Vec<&'a StorageNode> {
+    /// The nodes that drain in `map`, and have a part of the archive that the keeper has yet to do without.
+    pub(crate) fn leavers_with_archive<'a>(&self, map: &'a ClusterMap) -> Vec<&'a StorageNode> {
         let owes = |id| {
             self.status(id).is_some_and(|it| {
-                it.has_successions && it.health() != keelhaul_model::chunk::Health::Failing
+                it.shelf.as_ref().is_some_and(|it| !it.volumes.is_empty())
+                    && it.health() == keelhaul_model::chunk::Health::Good
             })
         };
         map.storage_nodes.iter().filter(|node| node.draining && owes(node.id)).collect()

@@ -13,6 +13,7 @@ mod disk;
 pub mod engine;
 mod error;
 pub mod member;
+mod replica;
 mod server;
 mod timers;
 
@@ -33,6 +34,7 @@ use self::disk::{DiskLog, Memory};
 use self::engine::{Engine, Log, Marks};
 pub use self::error::Error;
 use self::member::{DiskError, LogReader, Store};
+pub use self::replica::Replica;
 use self::server::{CLOSED_POLL, Server, Threads, open_folder, start_threads};
 
 /// Prepares the data folder of a member of a shard that has never run, and returns its empty store.

@@ -126,7 +126,8 @@ impl Storage {
             Ok((
                 lock,
                 BallastedDisk::new(Arc::new(LocalDisk::new(&path)?), |name| {
-                    store::is_data_file(name) || name.starts_with(store::successions::PREFIX)
+                    store::is_data_file(name)
+                        || name.starts_with(keelhaul_model::note::archive::PREFIX)
                 }),
             ))
         };

@@ -41,7 +41,15 @@ impl Host for Retirement {
                 self.store.retire().await.map_err(|error| error.to_string())?;
                 self.due.cancel();
             }
+            if let Some(volume) = request.volume {
+                let read = self.store.read_volume(volume).await.map_err(|error| error.to_string());
+                return Ok(Account { volume: read?.into(), ..Account::default() });
+            } else if !request.chunks.is_empty() {
+                let held = self.store.has_any_of(&request.chunks);
+                return Ok(Account { held, ..Account::default() });
+            }
             let mut account = self.store.account();
+            account.shelf = request.shelf.then(|| self.store.shelf());
             if let Some(from) = request.successions {
                 let read = self.store.successions(from).await;
                 account.successions = Some(read.map_err(|error| error.to_string())?);

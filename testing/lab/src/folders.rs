@@ -4,6 +4,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use keelhaul_model::checksum::crc32c;
+
 use crate::Cluster;
 use crate::programs::stdout_of;
 
@@ -44,4 +46,45 @@ pub fn copy_disk(cluster: &Cluster, node: &str) -> PathBuf {
 pub fn put_back(cluster: &Cluster, node: &str, copy: PathBuf) {
     cluster.wipe(node);
     fs::rename(copy, cluster.node(node).data_dir).expect("the copy");
+}
+
+/// Takes the catalog's archive from the storage nodes, and restarts those that ran. They keep their notes,
+/// so a recovery knows of the writes that it cannot bring back.
+pub fn lose_archive(cluster: &Cluster) {
+    let mut nodes = cluster.nodes();
+    nodes.retain(|node| node.role == "storage");
+    let running = Vec::from_iter(nodes.iter().filter(|it| it.pid.is_some()).map(|it| &*it.name));
+    running.iter().for_each(|name| cluster.kill(name));
+    for node in &nodes {
+        for entry in fs::read_dir(&node.data_dir).into_iter().flatten().flatten() {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if name.starts_with(keelhaul_model::note::archive::PREFIX) {
+                fs::remove_file(entry.path()).expect("a volume");
+            } else if name.starts_with("notes-") {
+                let notes = fs::read(entry.path()).expect("the notes");
+                fs::write(entry.path(), as_if_filed(&notes)).expect("the notes");
+            }
+        }
+    }
+    running.iter().for_each(|name| cluster.start_node(name));
+}
+
+/// A file of notes in which each edition says that no write is yet to be filed in the archive.
+fn as_if_filed(notes: &[u8]) -> Vec<u8> {
+    /// An edition's field 21, with the value 2^42.
+    const FILED: [u8; 9] = [0xa8, 1, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 1];
+    let mut changed = Vec::new();
+    for at in (0..notes.len()).step_by(4096).filter(|at| notes[*at..].starts_with(b"KEELHAUL")) {
+        let length = u32::from_be_bytes(*notes[at + 12..].first_chunk().expect("a length"));
+        let Some((payload, rest)) = notes[at + 16..].split_at_checked(length as usize) else {
+            continue;
+        };
+        if rest.starts_with(&crc32c(&notes[at..at + 16 + payload.len()]).to_be_bytes()) {
+            let length = (length + FILED.len() as u32).to_be_bytes();
+            let edition = [&notes[at..at + 12], &length, payload, &FILED].concat();
+            changed.extend([&edition[..], &crc32c(&edition).to_be_bytes()].concat());
+            changed.resize(changed.len().next_multiple_of(4096), 0);
+        }
+    }
+    changed
 }

@@ -466,7 +466,7 @@ fn what_failed_writes_leave_on_a_cut_off_node_is_not_counted_as_short() {
 }
 
 #[test]
-fn replaced_versions_are_freed_though_no_disk_has_room_for_their_successions() {
+fn replaced_versions_are_freed_though_no_disk_has_a_free_block() {
     let builder = Cluster::builder().gateways(1).catalog_shards(1).storage(3);
     Lab::run(builder.set("keeper.grace=1s"), |lab| {
         lab.run(&["mb", "kh://media"]);

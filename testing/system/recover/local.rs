@@ -4,6 +4,7 @@ use std::fs;
 
 use keelhaul_client::{Condition, ErrorKind};
 use keelhaul_lab::farm::{BUCKET, Farm, keyed};
+use keelhaul_lab::folders::lose_archive;
 use keelhaul_lab::{Cluster, KIB, MIB, files_under, random_bytes, skew_program};
 
 use crate::{count, members, recover, refusal, run_until, save, snapshot};
@@ -22,6 +23,7 @@ async fn it_shows_the_loss_and_asks_and_survives_a_kill_at_every_step() {
     let put_back = snapshot(&farm.cluster, 1);
     save(&farm, 100..200, KIB).await;
     put_back(&farm.cluster);
+    lose_archive(&farm.cluster);
 
     let (cluster, dir) = (&farm.cluster, farm.cluster.dir());
     let plan = refusal(&mut recover(cluster, dir, &[]));
@@ -87,6 +89,7 @@ async fn a_second_restore_raises_versions_whatever_the_clocks_say() {
     for ahead_ms in [365 * 86_400_000, 0] {
         farm.cluster.kill_all();
         members(&farm.cluster, 0).iter().for_each(|name| farm.cluster.wipe(name));
+        lose_archive(&farm.cluster);
         old_folder.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         assert!(refusal(&mut recover(&farm.cluster, &dir, &["--yes"])).contains("--backup"));
         let mut command = recover(&farm.cluster, &dir, &["--yes", "--backup", &backup]);
@@ -108,6 +111,7 @@ async fn coded_groups_and_nodes_that_an_old_root_never_knew_are_found() {
     save(&farm, 0..16, 3 * MIB).await;
     farm.cluster.wait_status("some are", |status| status["coded_bytes"].as_u64() > Some(24 << 20));
     put_back(&farm.cluster);
+    lose_archive(&farm.cluster);
 
     let plan = farm.cluster.recover(&[]);
     assert!(plan.contains("shard 0: its best copy") && plan.contains("shard 1: kept"), "{plan}");

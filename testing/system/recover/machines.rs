@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use keelhaul_admin::recovery::{self, Plan, Wishes};
 use keelhaul_client::{Client, Config, ErrorKind, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm};
+use keelhaul_lab::folders::lose_archive;
 use keelhaul_lab::{Cluster, KIB, random_bytes, wait_until};
 
 use crate::{copy, count, members, recover, refusal, run_until, save};
@@ -107,7 +108,7 @@ async fn an_island_must_be_abandoned_and_then_serves_nobody() {
         child.wait().unwrap().success() && began.elapsed() > Duration::from_secs(100),
         "{plan}"
     );
-    assert!(plan.contains("shard 1: no copy is left") && plan.contains("token key"), "{plan}");
+    assert!(plan.contains("shard 1: kept, as the archive") && plan.contains("token key"), "{plan}");
 
     island.iter().for_each(|name| cluster.resume(name));
     let through = |gateway: &str, config: &Config| {
@@ -134,7 +135,7 @@ async fn an_island_must_be_abandoned_and_then_serves_nobody() {
     ["storage-2", "gateway-1"].iter().for_each(|name| install(cluster, &owners, name));
     fs::copy(owners.join("client.toml"), cluster.client_config()).unwrap();
     cluster.wait_healthy();
-    assert!((25..75).contains(&count(&mut farm, 0..100, KIB).await), "shard 0 has about half");
+    assert_eq!(count(&mut farm, 0..100, KIB).await, 100);
     let plan = refusal(&mut recover(&farm.cluster, &owners, &[]));
     assert!(plan.contains("No confirmed write") && !plan.contains("catalog-1"), "{plan}");
 }
@@ -238,6 +239,7 @@ async fn a_recovery_stops_if_one_more_write_is_lost_while_its_question_waits() {
             let config = cluster.dir().join("nodes").join(name).join("config.toml");
             fs::write(&config, format!("only_recovery = true\n{}", fs::read_to_string(&config)?))?;
         }
+        lose_archive(cluster);
         cluster.launch(&names);
         wait_until("they all answer", || {
             !refusal(&mut recover(cluster, &second, &[])).contains("not answer")

@@ -2,11 +2,11 @@
 
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
+mod archive;
 mod local;
 mod machines;
 mod overwrites;
 mod restores;
-mod successions;
 mod versions;
 
 use std::io::{BufRead, BufReader};

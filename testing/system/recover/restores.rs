@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use keelhaul_client::{ErrorKind, RevokedUrl, SetOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
+use keelhaul_lab::folders::lose_archive;
 use keelhaul_lab::{Cluster, KIB, random_bytes, wait_until};
 
 use crate::{count, members, recover, refusal, run_until, save, snapshot};
@@ -70,6 +71,7 @@ async fn a_shard_that_outlives_the_root_is_not_replaced_unasked_and_is_saved_fir
     let backup = back_up(&farm);
     save(&farm, 0..100, KIB).await;
     farm.cluster.kill_all();
+    lose_archive(&farm.cluster);
     members(&farm.cluster, 0).iter().for_each(|name| farm.cluster.wipe(name));
     assert!(refusal(&mut catalog(&farm, "restore")).contains("not empty"));
     assert!(farm.cluster.nodes().iter().all(|node| node.pid.is_none()), "a refusal starts nothing");
@@ -143,6 +145,7 @@ async fn a_root_that_has_lost_writes_begins_closed() {
     let portal = format!("[[key]]\naccess_key = 'portal'\nsecret_key = '{}'\n", "s".repeat(40));
     fs::write(&keys, fs::read_to_string(&keys).unwrap() + &portal).unwrap();
     put_back(&farm.cluster);
+    lose_archive(&farm.cluster);
     assert!(farm.cluster.recover(&[]).contains("every bucket will be made private"));
     let portal = keelhaul_s3::AccessKey::load(&keys).unwrap().pop().unwrap();
     assert_refused(&farm, &portal.token.expect("it has the front's new token")).await;

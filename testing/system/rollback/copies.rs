@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use keelhaul_lab::folders::{change_folders, exchange};
+use keelhaul_lab::folders::{change_folders, exchange, lose_archive};
 use keelhaul_lab::harness::Harness;
 use keelhaul_lab::{Cluster, StartJob, random_bytes, wait_until};
 
@@ -64,6 +64,7 @@ fn p1_h_an_old_root_is_refused_after_every_node_has_stopped_and_is_used_only_onc
     assert!(!succeeds(&cluster, &["recover", dir(&cluster)]));
     expect_stop(&cluster, 0);
 
+    lose_archive(&cluster);
     let plan = cluster.recover(&[]);
     assert!(plan.contains("shard 0") && plan.contains("lacks"), "{plan}");
     cluster.wait_status("collection is held", |it| it["collection_held"] == true);
@@ -210,6 +211,7 @@ fn p1_h_a_bucket_that_the_root_has_lost_passes_to_no_other_and_takes_no_write() 
     (0..20).for_each(|number| assert!(put(number).is_ok()));
     change_folders(&cluster, 0, exchange);
     expect_stop(&cluster, 0);
+    lose_archive(&cluster);
     let plan = cluster.recover(&[]);
     assert!(plan.contains("lost with their buckets"), "{plan}");
     cluster.wait_healthy();

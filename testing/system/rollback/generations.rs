@@ -11,7 +11,7 @@ use keelhaul_admin::recovery::{Plan, Wishes, recover};
 use keelhaul_catalog::transport::Remote;
 use keelhaul_catalog::{Body, BucketName, Catalog, Error, Options, WriteKey, WriteRequest};
 use keelhaul_client::{ErrorKind, PutOptions};
-use keelhaul_lab::folders::{change_folders, copy_aside, exchange};
+use keelhaul_lab::folders::{change_folders, copy_aside, exchange, lose_archive};
 use keelhaul_lab::harness::{BUCKET, Harness};
 use keelhaul_lab::{Cluster, skew_program, wait_until};
 use keelhaul_model::chunk::UploadId;
@@ -101,6 +101,7 @@ fn p1_h_a_request_that_waits_to_be_sent_while_its_bucket_is_lost_is_refused() {
 
     change_folders(&cluster, 0, exchange);
     expect_stop(&cluster, 0);
+    lose_archive(&cluster);
     cluster.recover(&[]);
     let (_node, later) = connect(&cluster, keeper_config(&cluster));
     runtime.block_on(later.map());
@@ -127,6 +128,7 @@ fn p1_h_an_agreement_that_comes_late_does_not_cover_a_later_loss() {
         assert!(plan.to_string().contains("shard 1: kept"), "{plan}");
         change_folders(&cluster, 1, exchange);
         expect_stop(&cluster, 1);
+        lose_archive(&cluster);
         Ok(())
     };
     let wishes = Wishes {

@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use keelhaul_catalog::Step;
-use keelhaul_lab::folders::{change_folders, copy_aside, exchange};
+use keelhaul_lab::folders::{change_folders, copy_aside, exchange, lose_archive};
 use keelhaul_lab::harness::{Harness, has_problem};
 use keelhaul_lab::{StartJob, wait_until};
 
@@ -97,6 +97,7 @@ fn p1_h_a_destination_on_a_copy_from_before_it_had_keys_takes_those_names_once_i
     override_shard(&cluster, OTHER);
     cluster.launch(&["keeper-0"]);
     expect_stop(&cluster, 1);
+    lose_archive(&cluster);
     let plan = cluster.recover(&[]);
     assert!(plan.contains("shard 1") && plan.contains("lacks"), "{plan}");
     save(&cluster, "new");

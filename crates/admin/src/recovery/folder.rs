@@ -5,12 +5,13 @@
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use keelhaul_catalog::Backup;
 use keelhaul_node::{Shutdown, config, files};
+use keelhaul_shard::Replica;
 use tokio::time::Instant;
 
 use super::pending::{Pending, Stage, salvages_since};
@@ -20,6 +21,8 @@ use crate::local::{self, Cluster};
 use crate::note;
 
 const DRAFT: &str = "salvage.draft";
+/// The folder in which shards are rebuilt.
+const REPLICAS: &str = "replicas.draft";
 
 /// What an operator has asked of [`recover`].
 pub struct Wishes<'a> {
@@ -44,16 +47,21 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     let keeper: keelhaul_keeper::Config = config::load(&deploy::config_path(dir, keeper), &[])?;
     let (mut ledger, cluster) = (Ledger::load(dir)?, Cluster::if_local(dir)?);
     ledger.add(&roster);
+    let replicas = dir.join(REPLICAS);
+    let _ = fs::remove_dir_all(&replicas);
     let mut recovery = Recovery {
         keeper: keeper.node,
         ledger,
         abandon: wishes.abandon.clone(),
         stopped: Default::default(),
         backup: None,
+        new_replica: Box::new(move || new_replica(&replicas)),
         report: |line| note!("{line}"),
     };
 
-    let (mut pending, retired) = resume(dir, &mut recovery, cluster.as_ref(), &wishes).await?;
+    let resumed = resume(dir, &mut recovery, cluster.as_ref(), &wishes).await;
+    let _ = fs::remove_dir_all(dir.join(REPLICAS));
+    let (mut pending, retired) = resumed?;
     if pending.done == Stage::Salvaged {
         cluster.iter().try_for_each(|it| it.down(false))?;
         if pending.begins_closed {
@@ -95,6 +103,13 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         None => Ok(()),
     };
     started.context("the catalog is loaded; run `keelhaul cluster up` once every node can start")
+}
+
+fn new_replica(within: &Path) -> anyhow::Result<Replica> {
+    let path = within.join(format!("{:016x}", rand::random::<u64>()));
+    let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&path);
+    made.with_context(|| format!("cannot make {}", path.display()))?;
+    Ok(Replica::at(&path)?)
 }
 
 /// The recovery that was interrupted, if that is the one which is wished for, and otherwise a new one.

@@ -6,8 +6,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
-use futures::{StreamExt, stream};
-use keelhaul_catalog::transport::recovery::Visit;
 use keelhaul_catalog::{Backup, BackupError, Catalog, Error, Options, Progress, transport};
 use keelhaul_keeper::Roster;
 use keelhaul_model::chunk::Scheme;
@@ -79,7 +77,7 @@ impl Recovery {
             known.add(roster);
             let draining = self.draining(known.clone(), roster);
             let (mut schemes, absent) = self.await_nodes(generation, roster, &draining).await?;
-            self.take_successors(&mut backup, known).await?;
+            self.take_successors(&mut backup, known, &restraints.salvages).await?;
             schemes.append(&mut backup.schemes);
             enter(&mut backup.map, draining);
             keelhaul_keeper::recovered_map(&mut backup.map, roster, &schemes)?;
@@ -104,17 +102,18 @@ impl Recovery {
         }
     }
 
-    /// Each page of successions is on two nodes, so it does without those that do not answer.
+    /// Each chunk is on several nodes, so it does without those that do not answer.
     async fn take_successors(
         &self,
         backup: &mut Backup<impl Read + Seek>,
         mut known: Ledger,
+        salvages: &[PathBuf],
     ) -> anyhow::Result<()> {
         known.posts.retain(|at, post| post.role() == Role::Storage && !self.abandons(at, post));
         let survey = Survey::roll_call(&self.dialer()?, known).await;
         let nodes = Vec::from_iter(survey.answers.into_values().flatten());
-        let pages = || stream::iter(&nodes).flat_map(Visit::successions);
-        let replaced = backup.take_successors(pages).await.context(
+        let salvages = salvages.iter().map(|path| open(path)).collect::<Result<_, _>>()?;
+        let replaced = backup.take_successors(&nodes, salvages).await.context(
             "cannot look for later versions; if a storage node keeps failing, name it with --abandon",
         )?;
         if replaced > 0 {

@@ -7,6 +7,7 @@ mod folder;
 mod load;
 mod pending;
 mod plan;
+mod rebuild;
 mod survey;
 
 use std::collections::BTreeSet;
@@ -47,6 +48,8 @@ pub struct Recovery {
     pub stopped: BTreeSet<String>,
     /// What is to be loaded, if not the salvage.
     pub backup: Option<Backup<()>>,
+    /// Makes an empty store, in which a shard can be rebuilt.
+    pub new_replica: Box<dyn Fn() -> anyhow::Result<keelhaul_shard::Replica> + Send + Sync>,
     /// Is told of each step, in a line for people.
     pub report: fn(&str),
 }
@@ -67,7 +70,8 @@ impl Recovery {
     pub async fn plan(&self) -> anyhow::Result<Plan> {
         let mut looks = 1;
         loop {
-            let (plan, _) = Plan::make(self, &self.survey(Errand::Look).await?).await?;
+            let (plan, _) =
+                Plan::make(self, &self.survey_and_rebuild(Errand::Look).await?.0).await?;
             // In a shard that runs, such a write is only on its way.
             if plan.losses.get(&0) != Some(&plan::Loss::TailOfSettings) || looks == 3 {
                 return Ok(plan);
@@ -81,7 +85,7 @@ impl Recovery {
     /// is less than the `agreed` plan has said.
     pub async fn retire(&self, agreed: &Plan, salvage: impl Write) -> anyhow::Result<Retired> {
         (self.report)("retiring the members and the storage nodes");
-        let (survey, at) = (self.survey(Errand::Retire).await?, Instant::now());
+        let (survey, at) = self.survey_and_rebuild(Errand::Retire).await?;
         let (plan, survivors) = Plan::make(self, &survey).await?;
         let further = plan.losses.iter().filter(|it| agreed.losses.get(it.0) < Some(it.1));
         let further = further.map(|it| *it.1).max().filter(|_| self.backup.is_none());
@@ -112,6 +116,20 @@ impl Recovery {
         let next_generation =
             known.max(now_ms() * 1000) + GENERATION_GAP + u64::from(rand::random::<u32>());
         Ok(Retired { next_generation, is_salvaged, at })
+    }
+
+    /// Also says by when the last node had been visited.
+    async fn survey_and_rebuild(&self, errand: Errand) -> anyhow::Result<(Survey, Instant)> {
+        let mut survey = self.survey(errand).await?;
+        loop {
+            let at = Instant::now();
+            self.rebuild(&mut survey).await?;
+            // A rebuilt map may name other nodes, which may have more of the archive.
+            if !survey.go_on(&self.dialer()?, errand).await {
+                return Ok((survey, at));
+            }
+            survey.rebuilt.clear();
+        }
     }
 
     async fn survey(&self, errand: Errand) -> anyhow::Result<Survey> {

@@ -69,8 +69,13 @@ impl Plan {
         let readable = copies.clone().map(|it| it.0.clone()).collect();
         // The shards of two generations are never mixed.
         let of = |it: &Visit| it.account.tenure.generation;
-        let generation = copies.clone().map(|it| of(&it.1.member)).max().unwrap_or(0);
-        let best = best_copies(copies.map(|it| it.1).filter(|it| of(&it.member) == generation));
+        let is_outdone = |copy: &Copy| {
+            let is_its = |it: &&Copy| it.author().is_same_creation(copy.author());
+            survey.rebuilt.iter().filter(is_its).any(|it| of(&it.member) == of(&copy.member))
+        };
+        let copies = copies.map(|it| it.1).filter(|it| !is_outdone(it)).chain(&survey.rebuilt);
+        let generation = copies.clone().map(|it| of(&it.member)).max().unwrap_or(0);
+        let best = best_copies(copies.filter(|it| of(&it.member) == generation));
         let members = Vec::from_iter(best.iter().map(|it| it.member.clone()));
         let mut salvage = Salvage::of(&members).await?;
 
@@ -95,7 +100,7 @@ impl Plan {
             }
             (None, Some(salvage)) => lines.extend(describe(&best, &losses, salvage).await?),
             (None, None) => bail!(
-                "{}no member of the root shard has a cluster map, so the buckets are lost. Put a \
+                "{}no member of the root shard has a cluster map, nor has the archive, so the buckets are lost. Put a \
                  member's folder back, or give a backup with --backup",
                 lines.iter().fold(String::new(), |all, line| all + line + "\n")
             ),
@@ -172,7 +177,10 @@ fn check_abandoned(
     let island = survey.island(is_loose);
     let replaces_token_key = island.iter().any(|it| it.1.role() == Role::Catalog);
     // A shard that is merely stopped is no island, but it may have the only copies of its keys.
-    let answers = |shard| survey.reached(Role::Catalog).any(|it| posts[it.0].shard() == shard);
+    let answers = |shard| {
+        survey.reached(Role::Catalog).any(|it| posts[it.0].shard() == shard)
+            || survey.rebuilt.iter().any(|it| Some(it.author().shard) == shard)
+    };
     let unheard = posts
         .iter()
         .filter(|it| recovery.backup.is_none() && it.1.shard().is_some() && !answers(it.1.shard()));

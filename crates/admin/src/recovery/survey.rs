@@ -37,7 +37,9 @@ pub(super) struct Survey {
     pub(super) answers: BTreeMap<String, Result<Visit, String>>,
     /// The members whose stores can be read, by address.
     pub(super) copies: BTreeMap<String, Copy>,
-    /// What is wrong with those of the others, by name.
+    /// Those that have been built from the archive. Each is better than any member's of its shard.
+    pub(super) rebuilt: Vec<Copy>,
+    /// What is wrong with those of the other members, by name.
     pub(super) unreadable: BTreeMap<String, String>,
 }
 
@@ -50,7 +52,7 @@ pub(super) struct Copy {
 }
 
 impl Copy {
-    async fn of(member: Visit) -> anyhow::Result<Self> {
+    pub(super) async fn of(member: Visit) -> anyhow::Result<Self> {
         let request =
             Request { query: Some(Query::keys([HISTORY_KEY.into()])), ..Request::default() };
         let Account { found, last_write, .. } =
@@ -73,7 +75,16 @@ impl Copy {
 impl Survey {
     pub(super) async fn take(dialer: &Dialer, ledger: Ledger, errand: Errand) -> Self {
         let mut survey = Self::empty(ledger);
+        survey.go_on(dialer, errand).await;
+        survey
+    }
+
+    /// Visits the nodes that it has heard of since, and says whether there were any.
+    pub(super) async fn go_on(&mut self, dialer: &Dialer, errand: Errand) -> bool {
+        let (survey, mut is_any) = (self, false);
+        survey.hear_of_others();
         while survey.visit_the_rest(dialer, errand).await {
+            is_any = true;
             // The notes have been read by now, so a running shard does not seem to lack what they show.
             let is_known = |address: &String, it: &Visit| {
                 survey.copies.contains_key(address)
@@ -91,7 +102,7 @@ impl Survey {
             }
             survey.hear_of_others();
         }
-        survey
+        is_any
     }
 
     /// Only asks the nodes of `ledger` who they are.
@@ -102,8 +113,8 @@ impl Survey {
     }
 
     fn empty(ledger: Ledger) -> Self {
-        let (answers, copies, unreadable) = Default::default();
-        Self { ledger, answers, copies, unreadable }
+        let (answers, copies, rebuilt, unreadable) = Default::default();
+        Self { ledger, answers, copies, rebuilt, unreadable }
     }
 
     /// Says whether there were any.
@@ -132,6 +143,7 @@ impl Survey {
         }
         self.copies
             .values()
+            .chain(&self.rebuilt)
             .filter_map(|it| it.map.as_ref())
             .for_each(|it| hear_of_map(&mut ledger, it));
         self.ledger = ledger;
@@ -170,7 +182,11 @@ impl Survey {
     /// No generation, and no epoch of a map, that any node knows of is higher.
     pub(super) fn highest(&self) -> u64 {
         let accounts = self.answers.values().flatten().map(|it| &it.account);
-        let epochs = self.copies.values().filter_map(|it| Some(it.map.as_ref()?.epoch.0));
+        let epochs = self
+            .copies
+            .values()
+            .chain(&self.rebuilt)
+            .filter_map(|it| Some(it.map.as_ref()?.epoch.0));
         let all = accounts.map(|it| it.tenure.generation.max(it.epoch)).chain(epochs);
         all.fold(self.ledger.generation, u64::max)
     }

@@ -30,7 +30,7 @@ pub(crate) mod revoked_urls;
 pub(crate) mod router;
 pub(crate) mod scanner;
 mod settings;
-pub(crate) mod succession;
+pub(crate) mod snapshot;
 mod terms;
 pub(crate) mod usage;
 pub(crate) mod versions;

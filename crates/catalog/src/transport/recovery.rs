@@ -8,7 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Either};
 use futures::{Stream, TryStreamExt, stream};
-use keelhaul_model::note::{Author, KeptNote};
+use keelhaul_model::chunk::Chunk;
+use keelhaul_model::note::archive::Frames;
+use keelhaul_model::note::{Author, KeptNote, Shelf, Volume};
 use keelhaul_mux::tls::Dialect;
 use keelhaul_mux::{
     Admitted, Code, Connection, Credit, Dialer, Hello, Open, ServerStream, Service,
@@ -66,6 +68,20 @@ pub struct Request {
     /// Of a storage node: read its successions from here on.
     #[prost(message, optional, tag = "20")]
     pub successions: Option<Place>,
+    /// Of a storage node: read some of this volume of its archive, from the offset `bytes` on.
+    #[prost(message, optional, tag = "21")]
+    pub volume: Option<Volume>,
+    /// Of a storage node: list those volumes.
+    #[prost(bool, tag = "22")]
+    pub shelf: bool,
+    /// Of a storage node: say which of these it has. Each has only its id and its column.
+    #[prost(message, repeated, tag = "23")]
+    pub chunks: Vec<Chunk>,
+}
+
+impl Request {
+    /// So many chunks fit in one.
+    pub const MAX_CHUNKS: usize = 128;
 }
 
 /// A place among a storage node's successions. The default is their beginning.
@@ -79,7 +95,7 @@ pub struct Place {
     pub offset: u64,
 }
 
-/// Some of what [`Collector::successions`](crate::Collector::successions) has left on a storage node.
+/// Some of the records that the keeper of storage format 6 left on a storage node before it collected a version.
 #[derive(Clone, PartialEq, Message)]
 pub struct Successions {
     /// There may be none before the end.
@@ -88,13 +104,6 @@ pub struct Successions {
     /// Where to go on, unless this was the end.
     #[prost(message, optional, tag = "2")]
     pub next: Option<Place>,
-}
-
-impl Successions {
-    /// The bytes of them that a storage node of this `capacity` keeps. More lets a recovery go back further.
-    pub fn room_in(capacity: u64) -> u64 {
-        (capacity / 1024).max(1 << 20)
-    }
 }
 
 /// What a node has.
@@ -133,6 +142,15 @@ pub struct Account {
     /// Of a storage node that was asked for them.
     #[prost(message, optional, tag = "20")]
     pub successions: Option<Successions>,
+    /// Likewise. It is empty at the volume's end.
+    #[prost(bytes = "bytes", tag = "21")]
+    pub volume: Bytes,
+    /// Likewise.
+    #[prost(message, optional, tag = "22")]
+    pub shelf: Option<Shelf>,
+    /// Likewise, for each chunk.
+    #[prost(bool, repeated, tag = "23")]
+    pub held: Vec<bool>,
 }
 
 /// A node's end of one connection from `recover`.
@@ -218,9 +236,15 @@ impl<S: Service> Service for Recoverable<S> {
 /// `recover`'s end of a connection to a node. Its errors are for people.
 #[derive(Clone)]
 pub struct Visit {
-    connection: Connection,
+    visited: Visited,
     /// The node's answer to the first request.
     pub account: Account,
+}
+
+#[derive(Clone)]
+enum Visited {
+    Node(Connection),
+    Local(Arc<dyn Host>),
 }
 
 impl Visit {
@@ -233,8 +257,28 @@ impl Visit {
     ) -> Result<Self, String> {
         let dialled = dialer.dial(address, &role.dns_name(), Bytes::new()).await;
         let (connection, _) = dialled.map_err(|error| protocol::explain(&error))?;
-        let visit = Self { connection, account: Account::default() };
+        let visit = Self { visited: Visited::Node(connection), account: Account::default() };
         Ok(Self { account: visit.ask(first).await?, ..visit })
+    }
+
+    /// One to something in this process, which stands for a member.
+    pub fn local(host: impl Host, account: Account) -> Self {
+        Self { visited: Visited::Local(Arc::new(host)), account }
+    }
+
+    /// The sound frames of one of a storage node's volumes, a few at a time.
+    pub fn frames(&self, volume: &Volume) -> impl Stream<Item = Result<Vec<Bytes>, String>> {
+        let read = move |(mut volume, mut frames): (Volume, Frames)| async move {
+            let request = Request { volume: Some(volume.clone()), ..Request::default() };
+            let answer = self.ask(&request).await;
+            let answer =
+                answer.map_err(|why| format!("cannot read from {}: {why}", self.account.name));
+            let bytes = answer?.volume;
+            volume.bytes += bytes.len() as u64;
+            Ok((!bytes.is_empty()).then(|| (frames.feed(&bytes), (volume, frames))))
+        };
+        let start = Volume { bytes: 0, label: None, ..*volume };
+        stream::try_unfold((start, Frames::default()), read)
     }
 
     /// Reads from a member.
@@ -261,10 +305,14 @@ impl Visit {
 
     /// Makes another request.
     pub async fn ask(&self, request: &Request) -> Result<Account, String> {
+        let connection = match &self.visited {
+            Visited::Node(connection) => connection,
+            Visited::Local(host) => return host.answer(request.clone()).await,
+        };
         let (credit, end) = (Credit::Window, Some(Bytes::new()));
         let exchange = async {
             let open = Open { credit, end, ..Open::new(request.encode_to_vec()) };
-            let stream = self.connection.open(open).await?;
+            let stream = connection.open(open).await?;
             let body = protocol::receive_body(&stream).await?;
             stream.answer().await.map(|_| body)
         };

@@ -1,5 +1,6 @@
 //! The leader's work, as jobs that each make a pass, rest, and make another.
 
+mod archive;
 mod audit;
 mod collect;
 mod dates;
@@ -13,7 +14,6 @@ mod multipart;
 mod place;
 mod plan_basis;
 mod progress;
-mod recount;
 mod repair;
 mod reshard;
 mod settings;
@@ -51,7 +51,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, audit::GroupAudit::new(observations.clone())),
         run(keeper, health::CatchUp(observations.clone())),
         run(keeper, progress::Progress::new(observations.clone())),
-        run(keeper, recount::Recount::new(keeper, observations.clone())),
+        run(keeper, archive::Archive::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, health::Verdict),
         run(keeper, reshard::Reshard),

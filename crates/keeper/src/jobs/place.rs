@@ -129,7 +129,7 @@ impl Placement {
         let mut empty = roster::retired(&seen.survey.map);
         empty.retain(|node| seen.survey.status(*node).is_some_and(holds_nothing));
         roster::mark_drained(map, &seen.survey.map, &empty);
-        if seen.survey.owing_successions(map).is_empty() {
+        if seen.survey.leavers_with_archive(map).is_empty() {
             roster::remove_departed(map);
         }
         let state_of = |id| states[id].unwrap_or(NodeState::Silent);

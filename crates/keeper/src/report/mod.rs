@@ -104,11 +104,12 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let moves = moves::Outlook::of(&survey, &keeper.config);
     let mut changes = roster::changes_under_way(&map, moves.are_due);
     changes.extend(moves.drains_held_up);
-    let owing = survey.owing_successions(&map).into_iter();
-    changes.extend(owing.map(|it| format!("{} hands its successions over", it.name)));
+    let owing = survey.leavers_with_archive(&map).into_iter();
+    changes.extend(owing.map(|it| format!("{} waits for new snapshots of the catalog", it.name)));
     warnings.extend(moves.warnings);
     changes.extend(agreement::refused_move(keeper, &shards).await);
     changes.extend(standings.changes(&map));
+    let archive = standings.archive(&survey, &mut problems);
     let fullest = survey.fullest();
     let (percent_full, capacity) = capacity::of(&survey);
     let may_stop_a_domain = problems.is_empty();
@@ -125,6 +126,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         bytes: fullest.iter().map(|digest| digest.bytes).sum(),
         usage: usage::read(keeper, &map, &shards).await,
         mirrors: read_mirrors(keeper, &shards).await,
+        archive,
         percent_full,
         capacity,
         work,

@@ -1,6 +1,7 @@
 //! How a catalog shard proves that it has every confirmed write: its [`History`], the [`Note`]s that
 //! it leaves on storage nodes, and which of those nodes must hold one or be heard.
 
+pub mod archive;
 mod history;
 mod notebook;
 mod witnesses;

@@ -65,12 +65,17 @@ impl Notebook {
     }
 
     /// Says whether the note has changed, or `None` if the ticket is void.
-    pub fn keep(&mut self, Keep { ticket, mut note }: Keep) -> Option<bool> {
+    pub fn keep(&mut self, Keep { ticket, mut note, .. }: Keep) -> Option<bool> {
         let page = self.pages.iter_mut().find(|page| page.ticket == Some(ticket))?;
         if let Some((new, old)) = note.as_mut().zip(page.note.as_ref()) {
             new.era = new.era.max(old.era);
         }
         Some(std::mem::replace(&mut page.note, note) != page.note)
+    }
+
+    /// The shard whose leader holds `ticket`.
+    pub fn shard_of(&self, ticket: u64) -> Option<u32> {
+        self.pages.iter().find(|page| page.ticket == Some(ticket)).map(|page| page.author.shard)
     }
 
     /// What must be on the disk before a [`Keep`] is answered.
@@ -97,15 +102,18 @@ mod tests {
         let mut book = Notebook::new(Vec::new(), 0);
         let first = book.ask(author(&[(1, 7), (2, 8)])).ticket;
         let stranger = book.ask(author(&[(2, 5), (3, 6)])).ticket;
-        assert_eq!(book.keep(Keep { ticket: first, note: note(1) }), Some(true));
+        assert_eq!(book.keep(Keep { ticket: first, note: note(1), log: Vec::new() }), Some(true));
 
         let second = book.ask(author(&[(2, 8), (3, 9)]));
         assert_eq!(second.note, note(1));
-        assert_eq!(book.keep(Keep { ticket: first, note: note(2) }), None);
-        assert_eq!(book.keep(Keep { ticket: stranger, note: note(3) }), Some(true));
+        assert_eq!(book.keep(Keep { ticket: first, note: note(2), log: Vec::new() }), None);
+        assert_eq!(
+            book.keep(Keep { ticket: stranger, note: note(3), log: Vec::new() }),
+            Some(true)
+        );
 
         let mut book = Notebook::new(book.notes(), 100);
-        assert_eq!(book.keep(Keep { ticket: second.ticket, note: note(4) }), None);
+        assert_eq!(book.keep(Keep { ticket: second.ticket, note: note(4), log: Vec::new() }), None);
         assert_eq!(book.ask(author(&[(1, 7), (3, 9)])).note, note(1));
     }
 }

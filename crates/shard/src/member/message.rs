@@ -3,9 +3,10 @@
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_model::Term;
+use keelhaul_model::note::History;
 use prost::Message as _;
 
-use super::{DiskError, LogPosition, raft_codec};
+use super::{Archived, DiskError, LogPosition, raft_codec};
 
 /// A message from one member of a shard to another.
 #[derive(Clone, Debug, PartialEq)]
@@ -181,6 +182,9 @@ pub(super) struct Payload {
     /// What its leader knew to be [unsecured](super::Applied::unsecured), if it has a checksum.
     #[prost(uint64, tag = "12")]
     pub(super) unsecured: u64,
+    /// What its leader knew to be [archived](super::Applied::archived).
+    #[prost(message, optional, tag = "20")]
+    pub(super) archived: Option<Archived>,
 }
 
 #[derive(Clone, PartialEq, prost::Message)]
@@ -191,6 +195,10 @@ struct StoredEffect {
     first: Bytes,
     #[prost(bytes = "bytes", tag = "3")]
     second: Bytes,
+}
+
+pub(super) fn parse_history(value: Bytes) -> Result<History, DiskError> {
+    History::decode(value).map_err(|error| DiskError::Damaged(format!("the history: {error}")))
 }
 
 /// What a log entry with this `data` does, if that can be read.

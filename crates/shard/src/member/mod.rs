@@ -43,8 +43,8 @@ pub(crate) use self::salvage::apply_whole_log;
 use self::scout::Scout;
 use self::sequencer::{Inputs, Sequencer};
 pub use self::types::{
-    Action, Applied, Call, CallError, DiskError, DiskUsage, Heard, LogPosition, LogReader,
-    LogState, LogWrite, MemberId, Settings, Status, Step, Store, StoredLog, Waiting,
+    Action, Applied, Archived, Call, CallError, DiskError, DiskUsage, Heard, LogPosition,
+    LogReader, LogState, LogWrite, MemberId, Settings, Status, Step, Store, StoredLog, Waiting,
 };
 pub use self::unconfirmed::Unconfirmed;
 
@@ -495,8 +495,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             // A whole period from now would let frequent elections stop the clock.
             let next_tick = self.clock_moved + self.settings.clock_period;
             self.provers += 1;
-            let prover =
+            let mut prover =
                 Prover::new(&self.settings, self.provers, &self.store, now, &mut self.actions)?;
+            prover.inherit(|index| self.consensus.raft.some_entries_after(index))?;
             self.sequencer = Some(Sequencer::new(&self.settings, prover, applied, next_tick));
         }
         Ok(())
@@ -537,6 +538,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             }
             trim = payload.trim.or(trim);
             applied.settled = applied.settled.max(payload.settled);
+            applied.archived = payload.archived.unwrap_or(applied.archived);
             self.unconfirmed.settle(applied.settled);
             for effect in payload.into_effects() {
                 let effect = effect?;
@@ -630,7 +632,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         let answers = |id| id == self.settings.id || self.health.has_heard(id);
         let [too_old, far_too_old] = [log_limit, log_ceiling].map(|it| raft.log().index_within(it));
         let too_old = too_old.max(log_entries.map_or(0, |it| raft.log().index_before_last(it)));
-        raft.replicated_to(|_| true).max(too_old).min(raft.replicated_to(answers).max(far_too_old))
+        let archived = self.sequencer.as_ref().map_or(0, |it| it.prover.archived_through());
+        let unneeded = raft.replicated_to(|_| true).min(archived);
+        unneeded.max(too_old).min(raft.replicated_to(answers).max(far_too_old))
     }
 }
 

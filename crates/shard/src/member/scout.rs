@@ -10,8 +10,8 @@ use keelhaul_model::Term;
 use keelhaul_model::note::{HISTORY_KEY, History};
 
 use super::consensus::Consensus;
-use super::message::Payload;
-use super::proof::{Prover, parse_history, read_history};
+use super::message::{Payload, parse_history};
+use super::proof::{Prover, read_history};
 use super::{Action, Applied, DiskError, LogPosition, LogReader, Settings, Store};
 
 pub(super) struct Scout {

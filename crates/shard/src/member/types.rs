@@ -129,6 +129,20 @@ pub struct Applied {
     /// [secured](Status::secured). Otherwise 0.
     #[prost(uint64, tag = "12")]
     pub unsecured: u64,
+    /// How far the archive is known to have the shard's writes.
+    #[prost(message, required, tag = "20")]
+    pub archived: Archived,
+}
+
+/// A place in the log before which the archive needs no more writes.
+#[derive(Clone, Copy, PartialEq, Eq, prost::Message)]
+pub struct Archived {
+    /// The last write that it has.
+    #[prost(message, required, tag = "1")]
+    pub(super) mark: keelhaul_model::note::Mark,
+    /// No other write follows that, up to this index.
+    #[prost(uint64, tag = "2")]
+    pub(super) through: u64,
 }
 
 impl Applied {

@@ -24,10 +24,10 @@ impl Notes {
     }
 
     /// Gives the number of an edition that has the note's mark, unless the ticket is void.
-    pub(super) fn add(&self, Keep { ticket, note }: Keep) -> Option<u64> {
+    pub(super) fn add(&self, Keep { ticket, note, .. }: Keep) -> Option<u64> {
         let note = note.map(|it| Note { mark: it.mark, ..Note::default() });
         let (book, number) = &mut *self.latest.lock();
-        *number += u64::from(book.keep(Keep { ticket, note })?);
+        *number += u64::from(book.keep(Keep { ticket, note, log: Vec::new() })?);
         Some(*number)
     }
 

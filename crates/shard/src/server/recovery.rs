@@ -12,8 +12,9 @@ use tokio::sync::OnceCell;
 
 use super::{Run, Server, blocking};
 use crate::Error;
-use crate::engine::{Database, Engine, Log, ReadError, Tier};
-use crate::member::{Applied, DiskError, Store, apply_whole_log};
+use crate::engine::{Database, Engine, Log};
+use crate::member::{DiskError, apply_whole_log};
+use crate::replica::show;
 
 /// Sets the files of an earlier generation aside. Says whether the folder may serve `generation`.
 pub(crate) fn enter(folder: &impl Engine, generation: u64) -> io::Result<bool> {
@@ -111,13 +112,8 @@ impl<E: Engine> Shown<E> {
             apply_whole_log(&mut fork.0, &own.log, &own.log.stored()?).map(|()| fork)
         };
         let store = self.whole.get_or_try_init(|| blocking(fork)).await?.0.clone();
-        let Applied { clock_ms, last_write, .. } = store.applied();
-        let read = move || match store.query(Tier::Disk, &[query]) {
-            Ok(mut found) => Ok(found.pop().map(|it| protocol::Found { clock_ms, ..it })),
-            Err(ReadError::Disk(error)) => Err(error),
-            Err(ReadError::NotInMemory) => Ok(None),
-        };
-        Ok(Account { found: blocking(read).await?, last_write, ..account })
+        let Account { found, last_write, .. } = blocking(move || show(&store, query)).await?;
+        Ok(Account { found, last_write, ..account })
     }
 }
 

@@ -45,7 +45,7 @@ impl Witnesses {
         }
         match step {
             Step::Close => self.forget(link),
-            step => drop(self.0.get(&link).map(|steps| steps.send(step))),
+            step => _ = self.0.get(&link).map(|steps| steps.send(step).is_ok()),
         }
     }
 

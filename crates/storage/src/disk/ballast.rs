@@ -25,7 +25,7 @@ const LEFT_FREE_BYTES: u64 = 32 << 20;
 #[derive(Clone)]
 pub(crate) struct BallastedDisk {
     disk: Arc<dyn Disk>,
-    /// Whether a new file of this name is for chunks or successions. Deletes can do without those.
+    /// Whether a new file of this name is for chunks or the archive. Deletes can do without those.
     is_for_chunks: fn(&str) -> bool,
 }
 

@@ -8,6 +8,8 @@ use keelhaul_model::chunk::{
     Chunk, ChunkId, Find, Found, GroupEpoch, Inventory, InventoryPage, NodeStatus, RaiseMinEpoch,
     ReadBack, ReadSoFar, Remove, Status, UploadId,
 };
+use keelhaul_model::note::ArchiveRequest;
+use keelhaul_model::note::archive::MAX_FRAME_BYTES;
 use keelhaul_model::{BLOCK_SIZE, ColumnId, Error, ErrorKind, digest_changes};
 use keelhaul_mux::ServerStream;
 use keelhaul_node::document;
@@ -16,7 +18,7 @@ use tokio::time::Instant;
 
 use super::transfer::pages_to_send;
 use super::{StorageService, cancelled};
-use crate::store::{ChunkKey, successions};
+use crate::store::ChunkKey;
 
 const MAX_PAGE_HOLDINGS: u32 = 1000;
 const MAX_SUMMED_PAGES: u32 = 64;
@@ -64,13 +66,11 @@ impl StorageService {
                     false => Ok(self.store.upkeep().remove(column, keys).await?),
                 }
             }
-            Operation::KeepSuccessions(_) => {
-                let page = document::receive(stream, successions::MAX_PAGE_BYTES).await?;
-                Ok(self.store.keep_successions(page).await?)
-            }
-            Operation::HandOver(from) => {
-                let from = Message::decode(&from[..]).map_err(|_| ErrorKind::Invalid)?;
-                send_result(stream, self.store.hand_over(from).await?).await
+            Operation::Archive(_) => {
+                let request = document::receive(stream, MAX_FRAME_BYTES).await?;
+                let step = ArchiveRequest::decode(&request[..]).ok().and_then(|it| it.step);
+                send_result(stream, self.store.tend_archive(step.ok_or(ErrorKind::Invalid)?).await?)
+                    .await
             }
             Operation::DropGroup(order) => {
                 Ok(self.store.upkeep().drop_group(order.column, order.epoch).await?)

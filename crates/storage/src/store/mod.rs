@@ -1,6 +1,6 @@
 //! The disk engine: sealed chunks, kept safe through crashes and given back when deleted.
 //!
-//! A data folder holds a [`superblock`], the catalog's [`notes`] and [`successions`], and four kinds of numbered file:
+//! A data folder holds a [`superblock`], the catalog's [`notes`] and [`archive`], and four kinds of numbered file:
 //!
 //! | | holds | written by | space comes back by |
 //! |---|---|---|---|
@@ -20,6 +20,7 @@
 //! batch of each commit queue is dirty in the page cache.
 
 mod appender;
+mod archive;
 mod blocking_pool;
 mod chunk;
 mod commit_queue;
@@ -59,7 +60,7 @@ mod slot_set;
 mod small_traffic;
 mod sorted_index;
 mod space;
-pub(crate) mod successions;
+mod successions;
 mod summaries;
 mod summary;
 mod superblock;
@@ -204,7 +205,11 @@ impl Store {
             disk_id: superblock.disk_id,
             access,
             epochs: Arc::new(Epochs::new(&superblock.min_epochs())),
-            notes: Notes::load(&*disk, superblock.seal_of_notes()),
+            notes: Notes::load(
+                &*disk,
+                superblock.seal_of_notes(),
+                superblock.tenure.unwrap_or_default().generation,
+            ),
             has_successions: (!successions::files(&*disk)?.is_empty()).into(),
             has_forgotten_damage: superblock.has_unlisted_damage.into(),
             scrub_place: Mutex::new(superblock.scrub_place),
@@ -221,7 +226,6 @@ impl Store {
             write_buffers,
             damage_found: Notify::new(),
             superseded: Mutex::default(),
-            successions: Mutex::default(),
             read_backs: Mutex::default(),
             relapses: Mutex::default(),
             witnesses: Mutex::default(),

@@ -1,19 +1,26 @@
 //! The notes that the catalog's shards leave here, by which one can tell that it has lost a write
 //! which was confirmed.
 //!
-//! Writes wait for a save, so it costs only one sync: two files are overwritten in turn, and one of
-//! them is whole at every moment. Each holds its edition twice, as the [`superblock`] does. With one
-//! copy, damage would pass for a torn save, and the edition before would be taken for the latest.
+//! Writes wait for a save, so it costs only one sync, and overwrites room that has been set aside. Each
+//! *edition* goes behind the last in one of two files, and in the other when that one is full. It is
+//! written twice, as the [`superblock`] is. With one copy, damage would pass for a torn save, and the
+//! edition before would be taken for the latest.
+//!
+//! An edition also has the writes that came with its notes. They are filed in the [`Archive`] before it is
+//! overwritten.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::sync::Arc;
 
 use keelhaul_model::chunk::ShardMark;
-use keelhaul_model::note::{Author, Keep, KeptNote, Mark, NoteReply, Notebook};
+use keelhaul_model::note::archive::frame;
+use keelhaul_model::note::{Author, Keep, KeptNote, Mark, NoteReply, Notebook, Shelf};
 use parking_lot::Mutex;
 use prost::Message;
 
+use super::archive::{Archive, OpenLogs, Unfiled};
 use super::files::is_gone;
 use super::salvage::Salvage;
 use super::{Error, superblock};
@@ -25,7 +32,7 @@ const NAMES_IN_FORMAT_2: [&str; 2] = ["marks-0", "marks-1"];
 /// Enough for the longest tail, or for some hundreds of notes that have none.
 const SPARE_BYTES: u64 = 160 << 10;
 
-/// What one of the files holds.
+/// What one save writes.
 #[derive(Clone, PartialEq, Message)]
 struct Edition {
     /// Rises with each change.
@@ -42,14 +49,31 @@ struct Edition {
     /// In Unix milliseconds. It is 0 before format 6.
     #[prost(uint64, tag = "10")]
     saved_ms: u64,
+    /// Those that have come since the last save, unless they have been filed.
+    #[prost(message, repeated, tag = "20")]
+    writes: Vec<Unfiled>,
+    /// The archive has the writes of the editions up to this one.
+    #[prost(uint64, tag = "21")]
+    filed: u64,
+    /// See [`Shelf::id`].
+    #[prost(fixed64, tag = "22")]
+    shelf: u64,
+}
+
+/// What the next edition is made of.
+struct Latest {
+    book: Notebook,
+    number: u64,
+    writes: Vec<Unfiled>,
+    shelf: u64,
 }
 
 pub(super) struct Notes {
     /// When an earlier process last used the folder, give or take a few seconds, or 0 if that is not known.
     pub(super) last_used_ms: u64,
     disk_id: u64,
-    /// With the number of its edition.
-    latest: Mutex<(Notebook, u64)>,
+    latest: Mutex<Latest>,
+    pub(super) archive: Archive,
     /// `None` once the store is closed.
     files: Mutex<Option<NoteFiles>>,
     /// The keeper compares each shard with these before it gives that shard its first witnesses.
@@ -61,35 +85,59 @@ struct NoteFiles {
     open: [Option<Arc<dyn File>>; 2],
     /// Of each one that this process has opened.
     inodes: [Option<u64>; 2],
-    /// Which of them does not hold the last edition that was saved.
-    spare: usize,
+    /// How much of each has been set aside.
+    room: [u64; 2],
+    /// Which of them holds the last edition that was saved, and where that ends, if this process saved it.
+    current: usize,
+    end: Option<u64>,
     /// The number of the last edition that this process has synced.
     saved: u64,
+    /// The writes that are not in the archive. The last `unsaved` of them are in no edition either.
+    unfiled: Vec<Unfiled>,
+    unsaved: usize,
+    /// Which files have editions with such writes.
+    has_unfiled: [bool; 2],
+    filed: u64,
+    logs: OpenLogs,
 }
 
 impl Notes {
     /// Other nodes have the notes too, so a file that cannot be read is only overwritten.
-    pub(super) fn load(disk: &dyn Disk, disk_id: u64) -> Self {
-        let (Edition { number, notes, saved_ms, .. }, spare) = read_later(disk, NAMES, disk_id);
+    pub(super) fn load(disk: &dyn Disk, disk_id: u64, generation: u64) -> Self {
+        let (mut editions, current) = read_all(disk, NAMES, disk_id);
+        let Edition { number, notes, saved_ms, filed, shelf, .. } =
+            editions.values().next_back().cloned().unwrap_or_default();
+        let unfiled = editions.split_off(&(filed + 1)).into_values().flat_map(|it| it.writes);
+        let (unfiled, has_unfiled) = (unfiled.collect(), [true; 2]);
+        let files = NoteFiles { current, unfiled, has_unfiled, filed, ..NoteFiles::default() };
+        let shelf = if shelf == 0 { rand::random() } else { shelf };
+        let book = Notebook::new(notes, rand::random());
+        let of_format_2 = read_all(disk, NAMES_IN_FORMAT_2, 0).0.pop_last().unwrap_or_default();
         Self {
             last_used_ms: saved_ms,
             disk_id,
-            latest: Mutex::new((Notebook::new(notes, rand::random()), number)),
-            files: Mutex::new(Some(NoteFiles { spare, ..NoteFiles::default() })),
-            marks_of_format_2: read_later(disk, NAMES_IN_FORMAT_2, 0).0.marks,
+            latest: Mutex::new(Latest { book, number, writes: Vec::new(), shelf }),
+            archive: Archive::load(disk, generation),
+            files: Mutex::new(Some(files)),
+            marks_of_format_2: of_format_2.1.marks,
         }
     }
 
     pub(super) fn unproven(&self, author: &Author) -> Option<Mark> {
-        self.latest.lock().0.unproven(author)
+        self.latest.lock().book.unproven(author)
     }
 
     pub(super) fn ask(&self, author: Author) -> NoteReply {
-        self.latest.lock().0.ask(author)
+        self.latest.lock().book.ask(author)
     }
 
-    pub(super) fn reserve_room(&self, disk: &dyn Disk) -> io::Result<()> {
-        let room = self.edition().encoded_len() as u64 + SPARE_BYTES;
+    pub(super) fn shelf(&self, log_room: u64) -> Shelf {
+        Shelf { id: self.latest.lock().shelf, volumes: self.archive.volumes(), log_room }
+    }
+
+    /// Each file gets `wanted` bytes, or more if the notes need it.
+    pub(super) fn reserve_room(&self, disk: &dyn Disk, wanted: u64) -> io::Result<()> {
+        let room = wanted.max(self.edition(&self.latest.lock()).encoded_len() as u64 + SPARE_BYTES);
         let mut files = self.files.lock();
         let Some(files) = files.as_mut() else { return Ok(()) };
         for which in 0..NAMES.len() {
@@ -100,12 +148,13 @@ impl Notes {
             }
             // The last process may have died before it synced the one that the next save relies on.
             file.sync()?;
+            files.room[which] = room.max(size);
         }
         Ok(())
     }
 
     pub(super) fn without_entries(&self) -> Vec<KeptNote> {
-        let mut notes = self.edition().notes;
+        let mut notes = self.latest.lock().book.notes();
         let tails = notes.iter_mut().flat_map(|it| &mut it.note).flat_map(|note| &mut note.tail);
         tails.for_each(|write| (write.entry, write.tag) = Default::default());
         notes
@@ -116,29 +165,39 @@ impl Notes {
         *self.files.lock() = None;
     }
 
-    fn edition(&self) -> Edition {
-        let (book, number) = &*self.latest.lock();
+    fn edition(&self, latest: &Latest) -> Edition {
         Edition {
-            number: *number,
-            marks: Vec::new(),
-            notes: book.notes(),
+            number: latest.number,
+            notes: latest.book.notes(),
             disk_id: self.disk_id,
             saved_ms: keelhaul_model::now_ms(),
+            shelf: latest.shelf,
+            ..Edition::default()
         }
     }
 
-    /// Gives the number of an edition that has the note, unless the ticket is void.
-    pub(super) fn add(&self, keep: Keep) -> Option<u64> {
-        let (book, number) = &mut *self.latest.lock();
-        *number += u64::from(book.keep(keep)?);
-        Some(*number)
+    /// Gives the number of an edition that has the note and its writes, unless the ticket is void.
+    pub(super) fn add(&self, mut keep: Keep) -> Option<u64> {
+        let (mut frames, note) = (Vec::new(), keep.note.as_ref());
+        for mut write in std::mem::take(&mut keep.log) {
+            let mut tail = note.into_iter().flat_map(|it| &it.tail);
+            if let Some(own) = tail.find(|it| Some(it.index) == write.mark.map(|it| it.write)) {
+                write.entry.clone_from(&own.entry);
+            }
+            frame(&write.encode_to_vec(), &mut frames);
+        }
+        let (book, latest) = (note.map_or(0, |it| it.book), &mut *self.latest.lock());
+        let shard = latest.book.shard_of(keep.ticket)?;
+        latest.number += u64::from(latest.book.keep(keep)? || !frames.is_empty());
+        latest.writes.extend((!frames.is_empty()).then_some(Unfiled { shard, book, frames }));
+        Some(latest.number)
     }
 
     /// Gives the number of a new edition that has the same notes.
     pub(super) fn reissue(&self) -> u64 {
-        let (_, number) = &mut *self.latest.lock();
-        *number += 1;
-        *number
+        let latest = &mut *self.latest.lock();
+        latest.number += 1;
+        latest.number
     }
 
     /// Whether somebody else has removed one of the files, or put another in its place.
@@ -154,33 +213,90 @@ impl Notes {
         Ok(false)
     }
 
-    pub(super) fn save(&self, disk: &dyn Disk, number: u64) -> Result<(), Error> {
+    /// The archive's logs may take `log_room`.
+    pub(super) fn save(&self, disk: &dyn Disk, number: u64, log_room: u64) -> Result<(), Error> {
         let mut files = self.files.lock();
         let files = files.as_mut().ok_or(Error::Closed)?;
         if files.saved < number {
-            let edition = self.edition();
-            let file = match files.open[files.spare].take() {
-                Some(file) => file,
-                None => files.open(disk, files.spare)?,
-            };
-            let copy = superblock::wrap(superblock::FORMAT, &edition.encode_to_vec());
-            match file.write_slice(&copy.repeat(2), 0) {
-                // The longest tails have room for only one, and a full disk must still confirm deletes.
-                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
-                    file.write_slice(&copy, 0)?;
-                }
-                written => written?,
-            }
-            file.sync()?;
-            files.open[files.spare] = Some(file);
-            (files.spare, files.saved) = (1 - files.spare, edition.number);
+            self.save_edition(files, disk, log_room, false)?;
         }
+        Ok(())
+    }
+
+    /// Files every write so far, in logs to which no more will be added, and lists the volumes.
+    pub(super) fn cut(&self, disk: &dyn Disk, log_room: u64) -> Result<Shelf, Error> {
+        let mut files = self.files.lock();
+        let files = files.as_mut().ok_or(Error::Closed)?;
+        self.reissue();
+        self.save_edition(files, disk, log_room, true)?;
+        files.logs.clear();
+        Ok(self.shelf(log_room))
+    }
+
+    /// What a recovery needs beside the volumes, as frames. It writes nothing, since the disk may have failed.
+    pub(super) fn unfiled(&self, book: u64) -> Vec<u8> {
+        let files = self.files.lock();
+        let writes = files.iter().flat_map(|it| &it.unfiled).filter(|it| it.book == book);
+        writes.flat_map(|it| &it.frames).copied().collect()
+    }
+
+    fn save_edition(
+        &self,
+        files: &mut NoteFiles,
+        disk: &dyn Disk,
+        log_room: u64,
+        must_file: bool,
+    ) -> io::Result<()> {
+        let mut edition = {
+            let latest = &mut *self.latest.lock();
+            files.unsaved += latest.writes.len();
+            files.unfiled.append(&mut latest.writes);
+            self.edition(latest)
+        };
+        edition.writes = files.unfiled[files.unfiled.len() - files.unsaved..].to_vec();
+        // With room for its numbers to grow.
+        let size = 2 * (edition.encoded_len() + 64).next_multiple_of(superblock::PAGE_BYTES) as u64;
+        let (which, offset) = match files.end {
+            Some(end) if end + size <= files.room[files.current] => (files.current, end),
+            _ => (1 - files.current, 0),
+        };
+        if must_file || offset == 0 && files.has_unfiled[which] || size > files.room[which] {
+            match self.archive.file(disk, &mut files.logs, &files.unfiled, log_room) {
+                // A full disk must still confirm deletes. The new id has the keeper take a snapshot.
+                Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                    tracing::warn!("there is no room for the catalog's archive");
+                    edition.shelf = rand::random();
+                    self.latest.lock().shelf = edition.shelf;
+                }
+                filed => filed?,
+            }
+            (files.unfiled, files.unsaved, edition.writes) = Default::default();
+            (files.has_unfiled, files.filed) = ([false; 2], edition.number);
+        }
+        edition.filed = files.filed;
+        let file = match files.open[which].take() {
+            Some(file) => file,
+            None => files.open(disk, which)?,
+        };
+        let copy = superblock::wrap(superblock::FORMAT, &edition.encode_to_vec());
+        match file.write_slice(&copy.repeat(2), offset) {
+            // The longest tails have room for only one, and a full disk must still confirm deletes.
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                file.write_slice(&copy, offset)?;
+            }
+            written => written?,
+        }
+        file.sync()?;
+        files.open[which] = Some(file);
+        files.has_unfiled[which] |= !edition.writes.is_empty();
+        (files.current, files.end) = (which, Some(offset + 2 * copy.len() as u64));
+        (files.saved, files.unsaved) = (edition.number, 0);
         Ok(())
     }
 }
 
-/// The later edition of two files, and which of them does not hold it.
-fn read_later(disk: &dyn Disk, names: [&str; 2], disk_id: u64) -> (Edition, usize) {
+/// The editions in two files, by number, and which of the files has the latest.
+fn read_all(disk: &dyn Disk, names: [&str; 2], disk_id: u64) -> (BTreeMap<u64, Edition>, usize) {
     let read = |name| {
         let file = disk.open(name, Mode::ReadOnly).ok()?;
         let bytes = Salvage::new(&*file).read(0, file.size().ok()? as usize, Reach::Device).ok()?;
@@ -188,10 +304,14 @@ fn read_later(disk: &dyn Disk, names: [&str; 2], disk_id: u64) -> (Edition, usiz
             .step_by(superblock::PAGE_BYTES)
             .filter_map(|at| superblock::unwrap(&bytes[at..]));
         let editions = copies.filter_map(|(_, payload)| Edition::decode(payload).ok());
-        editions.filter(|it| it.disk_id == disk_id).max_by_key(|it| it.number)
+        Some(BTreeMap::from_iter(
+            editions.filter(|it| it.disk_id == disk_id).map(|it| (it.number, it)),
+        ))
     };
-    let [first, second] = names.map(|name| read(name).unwrap_or_default());
-    if first.number > second.number { (first, 1) } else { (second, 0) }
+    let [mut first, mut second] = names.map(|name| read(name).unwrap_or_default());
+    let current = usize::from(first.keys().next_back() <= second.keys().next_back());
+    first.append(&mut second);
+    (first, current)
 }
 
 impl NoteFiles {
@@ -211,7 +331,10 @@ impl NoteFiles {
 
 #[cfg(test)]
 mod tests {
-    use keelhaul_model::note::Note;
+    use std::collections::BTreeSet;
+
+    use keelhaul_model::note::archive::Frames;
+    use keelhaul_model::note::{Logged, Note};
 
     use super::*;
     use crate::disk::simulated::SimulatedDisk;
@@ -221,17 +344,63 @@ mod tests {
         let disk = SimulatedDisk::new(0);
         let note =
             |write| Note { mark: Some(Mark { write, ..Mark::default() }), ..Note::default() };
-        let ask = |notes: &Notes| notes.latest.lock().0.ask(Author::default());
+        let ask = |notes: &Notes| notes.latest.lock().book.ask(Author::default());
         for write in 1..=3 {
-            let notes = Notes::load(&disk, 7);
-            let keep = Keep { ticket: ask(&notes).ticket, note: Some(note(write)) };
-            notes.save(&disk, notes.add(keep).unwrap()).unwrap();
-            assert_eq!(ask(&Notes::load(&disk, 7)).note, Some(note(write)));
+            let notes = Notes::load(&disk, 7, 0);
+            let keep =
+                Keep { ticket: ask(&notes).ticket, note: Some(note(write)), log: Vec::new() };
+            notes.save(&disk, notes.add(keep).unwrap(), 0).unwrap();
+            assert_eq!(ask(&Notes::load(&disk, 7, 0)).note, Some(note(write)));
         }
         disk.flip(NAMES[0], 20);
-        assert_eq!(ask(&Notes::load(&disk, 7)).note, Some(note(3)));
+        assert_eq!(ask(&Notes::load(&disk, 7, 0)).note, Some(note(3)));
         disk.flip(NAMES[0], 4096 + 20);
-        assert_eq!(ask(&Notes::load(&disk, 7)).note, Some(note(2)));
-        assert_eq!(ask(&Notes::load(&disk, 8)).note, None, "a new disk has another's note");
+        assert_eq!(ask(&Notes::load(&disk, 7, 0)).note, Some(note(2)));
+        assert_eq!(ask(&Notes::load(&disk, 8, 0)).note, None, "a new disk has another's note");
+    }
+
+    /// Saves writes of 3 KiB, and gives the id of the shelf.
+    fn log(disk: &SimulatedDisk, indexes: std::ops::Range<u64>, room: u64) -> u64 {
+        let notes = Notes::load(disk, 7, 0);
+        notes.reserve_room(disk, 0).unwrap();
+        let ticket = notes.ask(Author::default()).ticket;
+        for write in indexes {
+            let mark = Some(Mark { write, ..Mark::default() });
+            let entry = vec![1; if write == 77 { 3 << 20 } else { 3 << 10 }];
+            let log = vec![Logged { mark, entry, ..Logged::default() }];
+            let keep = Keep { ticket, note: Some(Note { mark, ..Note::default() }), log };
+            notes.save(disk, notes.add(keep).unwrap(), room).unwrap();
+        }
+        notes.shelf(room).id
+    }
+
+    fn archived(disk: &SimulatedDisk) -> BTreeSet<u64> {
+        let notes = Notes::load(disk, 7, 0);
+        let files = notes.archive.volumes().into_iter().map(|it| {
+            let file = disk.open(&it.name(), Mode::ReadOnly).unwrap();
+            file.read_vec(0, it.bytes as usize, Reach::Device).unwrap()
+        });
+        let frames = files.chain([notes.unfiled(0)]).flat_map(|it| Frames::default().feed(&it));
+        frames.map(|it| Logged::decode(it).unwrap().mark.unwrap().write).collect()
+    }
+
+    #[test]
+    fn every_saved_write_outlasts_its_edition_and_its_process() {
+        let disk = SimulatedDisk::new(0);
+        let ids = [0..1, 1..3, 3..900, 900..905].map(|indexes| {
+            let (end, id) = (indexes.end, log(&disk, indexes, u64::MAX));
+            assert_eq!(archived(&disk), (0..end).collect());
+            id
+        });
+        assert_eq!(ids, [ids[0]; 4]);
+    }
+
+    #[test]
+    fn logs_that_have_no_room_hold_up_no_note_and_the_shelf_shows_it() {
+        let disk = SimulatedDisk::new(0);
+        let before = log(&disk, 0..5, 1 << 20);
+        assert_ne!(log(&disk, 5..900, 1 << 20), before);
+        let shelf = Notes::load(&disk, 7, 0).shelf(0);
+        assert!(shelf.id != before && shelf.log_bytes() <= 1 << 20);
     }
 }

@@ -24,7 +24,6 @@ use super::relapses::Relapses;
 use super::sealed::Sealed;
 use super::small_traffic::SmallTraffic;
 use super::space::Space;
-use super::successions::SuccessionLog;
 use super::superblock::{ScrubPlace, Superblock};
 use super::witnesses::Witnesses;
 use super::write_buffers::WriteBuffers;
@@ -82,7 +81,6 @@ pub(super) struct Core {
     pub(super) scrub_place: Mutex<Option<ScrubPlace>>,
     /// As in the superblock, which gets it a little later.
     pub(super) scrubbed_ms: Mutex<u64>,
-    pub(super) successions: Mutex<SuccessionLog>,
     /// As in its status.
     pub(super) has_successions: AtomicBool,
     pub(super) read_backs: Mutex<BTreeMap<ColumnId, ReadBack>>,

@@ -1,8 +1,5 @@
-//! The pages in which the keeper says what has replaced the versions that it collects. Only a recovery
-//! needs them.
-//!
-//! They are appended to numbered files, and the oldest file goes when there is no room for another.
-//! Each process begins a file of its own, so nothing is ever written behind a torn page.
+//! The pages in which the keeper of format 6 said what had replaced the versions that it collected. A
+//! recovery reads them, until every shard has a snapshot in the archive.
 //!
 //! ```text
 //! length u32 | page | CRC-32C of the page
@@ -10,43 +7,18 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
 use keelhaul_catalog::transport::recovery::{Place, Successions};
 use keelhaul_model::checksum::crc32c;
 
 use super::salvage::Salvage;
-use crate::disk::{Disk, File, Mode, Reach};
+use crate::disk::{Disk, Mode, Reach};
 
-pub(crate) const MAX_PAGE_BYTES: usize = 2 << 20;
+const MAX_PAGE_BYTES: usize = 2 << 20;
 const FRAME_BYTES: usize = 8;
 
-pub(crate) const PREFIX: &str = "successions-";
-
-/// Their room is divided among so many.
-const FILES: u64 = 16;
-
-#[derive(Default)]
-pub(super) struct SuccessionLog {
-    /// With its length.
-    open: Option<(Arc<dyn File>, u64)>,
-}
-
-impl SuccessionLog {
-    pub(super) fn append(&mut self, disk: &dyn Disk, page: &[u8], room: u64) -> io::Result<()> {
-        let (file, length) = match self.open.take().filter(|(_, length)| *length < room / FILES) {
-            Some(open) => open,
-            None => (begin_file(disk, room - room / FILES)?, 0),
-        };
-        let frame =
-            [&(page.len() as u32).to_be_bytes(), page, &crc32c(page).to_be_bytes()].concat();
-        file.write_slice(&frame, length)?;
-        file.sync()?;
-        self.open = Some((file, length + frame.len() as u64));
-        Ok(())
-    }
-}
+const PREFIX: &str = "successions-";
 
 /// By number.
 pub(super) fn files(disk: &dyn Disk) -> io::Result<BTreeMap<u64, String>> {
@@ -54,19 +26,8 @@ pub(super) fn files(disk: &dyn Disk) -> io::Result<BTreeMap<u64, String>> {
     Ok(disk.names()?.into_iter().filter_map(numbered).collect())
 }
 
-/// Keeps as many of the latest files as fit in `room`, and makes the next.
-fn begin_file(disk: &dyn Disk, room: u64) -> io::Result<Arc<dyn File>> {
-    let (files, mut taken) = (files(disk)?, 0);
-    for name in files.values().rev() {
-        let size = disk.open(name, Mode::ReadOnly)?.size()?;
-        taken += size;
-        if taken > room || size == 0 {
-            disk.remove(name)?;
-        }
-    }
-    let number = files.keys().next_back().map_or(0, |last| last + 1);
-    let file = disk.open(&format!("{PREFIX}{number}"), Mode::Create)?;
-    disk.sync().map(|()| file)
+pub(super) fn remove_all(disk: &dyn Disk) -> io::Result<()> {
+    files(disk)?.values().try_for_each(|name| disk.remove(name))
 }
 
 /// It passes over a damaged page, and over the rest of its file if the damage is to its length. Another
@@ -92,6 +53,8 @@ pub(super) fn read(disk: &dyn Disk, from: Place) -> io::Result<Successions> {
 
 #[cfg(test)]
 mod tests {
+    use keelhaul_model::note::archive::frame;
+
     use super::*;
     use crate::disk::simulated::SimulatedDisk;
 
@@ -106,19 +69,15 @@ mod tests {
     }
 
     #[test]
-    fn the_latest_pages_are_kept_within_their_room() {
-        let (disk, mut log) = (SimulatedDisk::new(0), SuccessionLog::default());
-        (0..200).for_each(|n| log.append(&disk, &[n; 92], 3200).unwrap());
-        assert_eq!(first_bytes(&disk), Vec::from_iter(168..200));
-    }
-
-    #[test]
     fn a_torn_or_damaged_page_costs_no_other() {
-        let (disk, mut log) = (SimulatedDisk::new(0), SuccessionLog::default());
-        (0..4).for_each(|n| log.append(&disk, &vec![n; MAX_PAGE_BYTES >> n], u64::MAX).unwrap());
-        let (file, length) = log.open.unwrap();
-        file.write_slice(&[0, 0, 1, 0, 9], length).unwrap();
-        SuccessionLog::default().append(&disk, &[4], u64::MAX).unwrap();
+        let (disk, mut first, mut second) = (SimulatedDisk::new(0), Vec::new(), Vec::new());
+        (0..4).for_each(|n| frame(&vec![n; MAX_PAGE_BYTES >> n], &mut first));
+        first.extend([0, 0, 1, 0, 9]);
+        frame(&[4], &mut second);
+        for (name, bytes) in [("successions-0", first), ("successions-1", second)] {
+            let file = disk.open(name, Mode::Create).unwrap();
+            file.write_slice(&bytes, 0).and_then(|()| file.sync()).unwrap();
+        }
         disk.flip("successions-0", 20);
         assert_eq!(first_bytes(&disk), [1, 2, 3, 4]);
     }

@@ -29,8 +29,8 @@ const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
 pub(super) const PAGE_BYTES: usize = 4096;
 /// Raise it for a change that an older program could not safely ignore.
-pub(super) const FORMAT: u32 = 6;
-/// Format 5 has no successions, 4 has its notes once in each file, 3 has no summaries, and 2 no notes either.
+pub(super) const FORMAT: u32 = 7;
+/// Format 6 has successions and no archive, 5 neither, 4 has its notes once in each file, 3 has no summaries, and 2 no notes either.
 /// Such a folder gets the new number when it is opened.
 const EARLIEST_FORMAT: u32 = 2;
 
@@ -199,6 +199,7 @@ fn check_empty(disk: &dyn Disk) -> Result<(), OpenError> {
     let mut names = disk.names()?;
     names.retain(|name| !name.starts_with('.') && name != "lost+found" && name != NEXT_NAME);
     names.retain(|name| !super::notes::NAMES.contains(&name.as_str()));
+    names.retain(|name| !name.starts_with(keelhaul_model::note::archive::PREFIX));
     if names.iter().any(|name| FileId::parse(name).is_some()) {
         return Err(OpenError::BadSuperblock);
     }

@@ -1,10 +1,9 @@
 //! The generation that the folder belongs to, and what `keelhaul recover` is told of it.
 
-use std::sync::atomic::Ordering::SeqCst;
-
 use keelhaul_catalog::transport::recovery::{Account, Place, Successions, Tenure};
+use keelhaul_model::chunk::Chunk;
 
-use super::{Error, Store, Superblock, successions};
+use super::{ChunkKey, Error, Store, Superblock, successions};
 use crate::disk::Disk;
 
 impl Superblock {
@@ -35,30 +34,16 @@ impl Store {
         self.unless_hung(self.blocking(move |core| core.edit_superblock(end))).await?
     }
 
-    /// Returns once `page` is durable. A full store takes it too, since collection waits for that.
-    pub(crate) async fn keep_successions(&self, page: Vec<u8>) -> Result<(), Error> {
-        self.core.check_writable()?;
-        self.blocking(move |core| {
-            let _alone = core.alone()?;
-            core.has_successions.store(true, SeqCst);
-            let room = Successions::room_in(core.space.limit());
-            Ok(core.successions.lock().append(&*core.files.disk, &page, room)?)
-        })
-        .await
-    }
-
     pub(crate) async fn successions(&self, from: Place) -> Result<Successions, Error> {
         self.unless_hung(self.blocking(move |core| Ok(successions::read(&*core.files.disk, from)?)))
             .await?
     }
 
-    /// A drain waits for the end of this, but not for what the disk cannot read.
-    pub(crate) async fn hand_over(&self, from: Place) -> Result<Successions, Error> {
-        let read = self.successions(from).await;
-        if !read.as_ref().is_ok_and(|it| it.next.is_some()) {
-            self.core.has_successions.store(false, SeqCst);
-        }
-        read
+    /// Whether it has a copy or a piece of each, damaged or not.
+    pub(crate) fn has_any_of(&self, chunks: &[Chunk]) -> Vec<bool> {
+        let index = self.core.index.read();
+        let has = |it: &Chunk| index.get(it.column_id(), ChunkKey::try_from(it.id).ok()?);
+        chunks.iter().map(|chunk| has(chunk).is_some()).collect()
     }
 
     pub(crate) fn account(&self) -> Account {

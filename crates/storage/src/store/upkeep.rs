@@ -82,6 +82,7 @@ impl Upkeep<'_> {
             index_is_full,
             has_forgotten_damage,
             has_successions: core.has_successions.load(std::sync::atomic::Ordering::SeqCst),
+            shelf: Some(core.shelf()),
             keeps_losing_chunks,
             scrubbed_ms: *core.scrubbed_ms.lock(),
             scrub_passes: core.metrics.scrub_passes.get(),

@@ -108,6 +108,7 @@ function drawSummary({ cluster, total, now, hot_names, findings }) {
     "Capacity used": `${bytes(sum(nodes, (node) => node.used_bytes ?? 0))} of ${bytes(sum(nodes, (node) => node.capacity_bytes ?? 0))}`,
     "Large uploads kept as": cluster.scheme,
     "Erasure-coded": `${bytes(cluster.coded_bytes)} of ${bytes(cluster.bytes)}`,
+    "Archive of the catalog": bytes(cluster.archive.bytes),
     "Chunks to repair": whole(cluster.under_replicated_chunks),
     "Groups moving": whole(cluster.moving_groups),
   };

@@ -6,20 +6,92 @@ use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use keelhaul_model::chunk::{Chunk, Layout};
+use keelhaul_model::column::Column;
 use prost::Message;
 
 use super::file::{Reader, Row};
 use super::versions::VersionRows;
 use super::{Backup, BackupError};
-use crate::client::succession::{Succession, SuccessionPage, fingerprints};
 use crate::format::keys::{NamePosition, Space};
-use crate::format::records::{Kept, Record};
+use crate::format::records::{Kept, Receipt, Record};
 use crate::format::{decode, encode};
+use crate::transport::recovery::{Request, Visit};
 use crate::{Error, Referrer};
 
 /// The backup is read once for each so many fingerprints, which take about 300 MiB.
 const FINGERPRINTS_AT_ONCE: usize = 25_000_000;
+
+/// So many objects' chunks are looked for at once.
+const OBJECTS_AT_ONCE: usize = 2048;
+
+/// What the keeper of storage format 6 gave two nodes before it deleted chunks.
+#[derive(Clone, PartialEq, Message)]
+struct SuccessionPage {
+    #[prost(message, repeated, tag = "1")]
+    successions: Vec<Succession>,
+}
+
+/// A name's record, and chunks of that name that it does not have.
+#[derive(Clone, PartialEq, Message)]
+struct Succession {
+    /// The object's row, as its shard had it.
+    #[prost(bytes = "bytes", tag = "1")]
+    key: Bytes,
+    #[prost(bytes = "bytes", tag = "2")]
+    value: Bytes,
+    /// The [`fingerprints`] of the chunks that were about to go. For a version, its first stands for all.
+    #[prost(fixed64, repeated, tag = "3")]
+    freed: Vec<u64>,
+    /// The rows of the chosen keys that made the object what it is, unless its record holds its own.
+    #[prost(message, repeated, tag = "4")]
+    receipts: Vec<Row>,
+}
+
+fn fingerprints(layout: &Layout) -> impl Iterator<Item = u64> {
+    let ids = layout.extents.iter().filter_map(|extent| extent.chunk?.id);
+    ids.filter_map(|id| Some(id.upload?.random.wrapping_add(id.sequence.into())))
+}
+
+/// Whether `nodes` have too little of some chunk to read it, for each of `objects`.
+async fn are_gone(objects: &[(Row, Record)], nodes: &[Visit]) -> Result<Vec<bool>, BackupError> {
+    let chunks_of = |(at, (_, record)): (usize, &(Row, Record))| {
+        Vec::from_iter(record.layout.extents.iter().filter_map(|it| Some((at, it.chunk?))))
+    };
+    let chunks = Vec::from_iter(objects.iter().enumerate().flat_map(chunks_of));
+    let mut pieces = vec![HashSet::new(); chunks.len()];
+    for node in nodes {
+        let (columns, mut asked) = (HashSet::<_>::from_iter(&node.account.columns), Vec::new());
+        for (at, (_, chunk)) in chunks.iter().enumerate() {
+            let held = held_as(chunk).filter(|it| columns.contains(&it.column_id().0));
+            asked.extend(held.map(|it| (at, it)));
+        }
+        for asked in asked.chunks(Request::MAX_CHUNKS) {
+            let request =
+                Request { chunks: asked.iter().map(|it| it.1).collect(), ..Request::default() };
+            let held = node.ask(&request).await.map_err(BackupError::Member)?.held;
+            for ((at, chunk), _) in asked.iter().zip(held).filter(|it| it.1) {
+                pieces[*at].insert(chunk.column_id());
+            }
+        }
+    }
+    let mut gone = vec![false; objects.len()];
+    for ((at, chunk), pieces) in chunks.iter().zip(pieces) {
+        gone[*at] |= pieces.len() < chunk.scheme().data();
+    }
+    Ok(gone)
+}
+
+/// The chunk as each column of its group knows it.
+fn held_as(chunk: &Chunk) -> impl Iterator<Item = Chunk> {
+    let (scheme, group) = (chunk.scheme(), chunk.group);
+    let columns = if scheme.is_coded() { scheme.pieces() } else { 1 };
+    (0..columns).map(move |at| {
+        let column = Column { group, position: scheme.is_coded().then_some(at as u8) };
+        Chunk { id: chunk.id, ..Chunk::default() }.in_column(column.id())
+    })
+}
 
 /// The names whose objects have lost their bytes.
 #[derive(Default)]
@@ -35,9 +107,60 @@ struct Replacement {
 }
 
 impl<R: Read + Seek> Backup<R> {
-    /// Gives each object whose bytes were collected the latest record of its name that storage nodes have.
-    /// `pages` goes through all that they keep. Says how many objects that changes.
-    pub async fn take_successors<S>(&mut self, pages: impl Fn() -> S) -> Result<usize, BackupError>
+    /// Gives each object whose bytes the storage `nodes` no longer have the record that its name has in the
+    /// latest of `salvages` that has one. Without any, it goes by the nodes' successions.
+    ///
+    /// Says how many objects that changes.
+    pub async fn take_successors(
+        &mut self,
+        nodes: &[Visit],
+        salvages: Vec<impl Read>,
+    ) -> Result<usize, BackupError> {
+        self.read_successions(|| stream::iter(nodes).flat_map(Visit::successions)).await?;
+        if !salvages.is_empty() {
+            let mut gone = self.find_gone(nodes).await?;
+            for salvage in salvages {
+                take_later(&mut gone, salvage)?;
+            }
+            let replaced = gone.into_iter().filter(|(_, (layout, it))| it.record.layout != *layout);
+            self.successors.0.extend(replaced.map(|(key, (_, it))| (key, it)));
+        }
+        let extents = self.successors.0.values().flat_map(|it| &it.record.layout.extents);
+        self.schemes.extend(extents.filter_map(|it| it.chunk).map(|it| (it.group, it.scheme())));
+        Ok(self.successors.0.len())
+    }
+
+    /// Each with the layout that it has in the backup.
+    async fn find_gone(
+        &mut self,
+        nodes: &[Visit],
+    ) -> Result<BTreeMap<Bytes, (Layout, Replacement)>, BackupError> {
+        self.file.rewind()?;
+        let (mut reader, mut gone) = (Reader::start(&mut self.file)?, BTreeMap::new());
+        let (mut objects, mut has_ended) = (Vec::new(), false);
+        while !has_ended {
+            match reader.next()? {
+                Some(row) if row.key[0] == Space::Object as u8 => {
+                    let record = decode(&row.value)?;
+                    objects.push((row, record));
+                }
+                other => has_ended = other.is_none(),
+            }
+            if has_ended || objects.len() == OBJECTS_AT_ONCE {
+                let verdicts = are_gone(&objects, nodes).await?;
+                for ((row, record), _) in objects.drain(..).zip(verdicts).filter(|it| it.1) {
+                    gone.insert(
+                        row.key.clone(),
+                        (record.layout.clone(), Replacement::of(&row, record)),
+                    );
+                }
+            }
+        }
+        Ok(gone)
+    }
+
+    /// `pages` goes through all the successions that storage nodes keep.
+    async fn read_successions<S>(&mut self, pages: impl Fn() -> S) -> Result<(), BackupError>
     where
         S: Stream<Item = Result<Bytes, String>>,
     {
@@ -75,33 +198,48 @@ impl<R: Read + Seek> Backup<R> {
                 }
             }
         }
-        let extents = names.values().flat_map(|it| &it.record.layout.extents);
-        self.schemes.extend(extents.filter_map(|it| it.chunk).map(|it| (it.group, it.scheme())));
-        Ok(names.len())
+        Ok(())
     }
 
     fn find_freed(&mut self, freed: &HashSet<u64>) -> Result<(), BackupError> {
         self.file.rewind()?;
         let mut reader = Reader::start(&mut self.file)?;
         while !freed.is_empty()
-            && let Some(Row { key, value, age_ms }) = reader.next()?
+            && let Some(row) = reader.next()?
         {
-            if key[0] != Space::Object as u8 {
+            if row.key[0] != Space::Object as u8 {
                 continue;
             }
-            let record: Record = decode(&value)?;
+            let record: Record = decode(&row.value)?;
             if fingerprints(&record.layout).any(|it| freed.contains(&it)) {
-                let receipt = (!record.key.is_empty()).then(|| Row {
-                    key: NamePosition::within(&key[1..]).receipt(&record.key),
-                    value: encode(&record.receipt()),
-                    age_ms,
-                });
-                let receipts = receipt.into_iter().map(|row| (row.key.clone(), row)).collect();
-                self.successors.0.insert(key, Replacement { record, receipts, kept: Vec::new() });
+                self.successors.0.insert(row.key.clone(), Replacement::of(&row, record));
             }
         }
         Ok(())
     }
+}
+
+/// Gives the names that are `gone` their records in `salvage`, and the receipts of their chosen keys.
+fn take_later(
+    gone: &mut BTreeMap<Bytes, (Layout, Replacement)>,
+    salvage: impl Read,
+) -> Result<(), BackupError> {
+    let mut reader = Reader::start(salvage)?;
+    while !gone.is_empty()
+        && let Some(row) = reader.next()?
+    {
+        let is_object = row.key[0] == Space::Object as u8;
+        if (is_object || row.key[0] == Space::Receipt as u8)
+            && let Some((_, name)) = gone.get_mut(&NamePosition::within(&row.key[1..]).object())
+        {
+            if is_object {
+                name.record = decode(&row.value)?;
+            } else if decode::<Receipt>(&row.value)?.key_date().is_none() {
+                name.receipts.insert(row.key.clone(), row);
+            }
+        }
+    }
+    Ok(())
 }
 
 impl Successors {
@@ -143,6 +281,17 @@ impl Successors {
 }
 
 impl Replacement {
+    /// As yet the same as the backup's `row`, which has `record`.
+    fn of(row: &Row, record: Record) -> Self {
+        let receipt = (!record.key.is_empty()).then(|| Row {
+            key: NamePosition::within(&row.key[1..]).receipt(&record.key),
+            value: encode(&record.receipt()),
+            age_ms: row.age_ms,
+        });
+        let receipts = receipt.into_iter().map(|row| (row.key.clone(), row)).collect();
+        Self { record, receipts, kept: Vec::new() }
+    }
+
     fn rows(self, at: &NamePosition) -> Vec<Row> {
         let Self { mut record, mut receipts, mut kept } = self;
         // A retry's record holds the receipt that its client was given.

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use keelhaul_model::note::{Keep, Mark, Note, Witness, WitnessList};
 
+use super::backlog::Backlog;
 use crate::member::{Action, Heard, Step};
 use crate::timers::RETRY_AFTER;
 
@@ -215,6 +216,7 @@ impl Links {
         &mut self,
         lists: impl Iterator<Item = &'a WitnessList>,
         (for_all, through, note): (u64, u64, impl Fn() -> Note),
+        backlog: &Backlog,
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) {
@@ -229,8 +231,10 @@ impl Links {
             if let (Some(number), Stage::Ready) = (link.number, link.stage)
                 && (is_behind || visited == Some(at))
             {
+                let note = note();
+                let (log, through) = backlog.due(link.noted, through, &note.tail);
                 link.stage = Stage::Keeping { through, since: now };
-                let keep = Keep { ticket: link.ticket, note: Some(note()) };
+                let keep = Keep { ticket: link.ticket, note: Some(note), log };
                 actions.push(Action::Witness(number, Step::Keep(keep)));
             }
         }
@@ -248,7 +252,7 @@ impl Links {
             && let (Some(number), Stage::Asked { .. }) = (link.number, link.stage)
         {
             link.stage = Stage::Keeping { through, since: now };
-            let keep = Keep { ticket: link.ticket, note: Some(note) };
+            let keep = Keep { ticket: link.ticket, note: Some(note), log: Vec::new() };
             actions.push(Action::Witness(number, Step::Keep(keep)));
         }
     }

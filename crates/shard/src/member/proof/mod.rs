@@ -5,6 +5,7 @@
 //! how it gets there, or stops. Each change of the [`History`] is an entry of the log, so a leader
 //! that has been deposed, and only for that reason lacks a mark, cannot record that it does.
 
+mod backlog;
 mod links;
 mod neighbours;
 mod opening;
@@ -19,11 +20,13 @@ use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::Proof;
 use keelhaul_model::note::{HISTORY_KEY, History, Mark, Note, Order, TailWrite, WitnessList};
 use prost::Message as _;
+use raft::eraftpb::Entry;
 
+use self::backlog::{Backlog, without_key};
 use self::links::Links;
 use self::opening::Inquiry;
 use self::tail::Signer;
-use super::message::Payload;
+use super::message::{Payload, parse_history};
 use super::types::{chain, era_of};
 use super::{Action, Applied, DiskError, Settings, Store};
 
@@ -53,6 +56,7 @@ pub(super) struct Prover {
     applied: Applied,
     /// The writes that have been proposed and not applied, as far as they may be in a tail.
     tail: VecDeque<TailWrite>,
+    backlog: Backlog,
     /// What [`Applied::checksum`] will be at the end of the log.
     checksum: u32,
     /// The rest are indexes in the log. These are of its last entry, and of the last that changes keys.
@@ -142,6 +146,7 @@ impl Prover {
             order: Order::default(),
             applied,
             tail: VecDeque::new(),
+            backlog: Backlog::default(),
             checksum: applied.checksum,
             end: applied.position.index,
             last_write: applied.last_write,
@@ -158,6 +163,30 @@ impl Prover {
         };
         prover.follow_lists(now, actions);
         prover
+    }
+
+    /// Takes over the writes that earlier leaders have not archived. `entries_after` reads the log.
+    pub(super) fn inherit(
+        &mut self,
+        entries_after: impl Fn(u64) -> Vec<Entry>,
+    ) -> Result<(), DiskError> {
+        match Backlog::inherit(self.applied, entries_after)? {
+            Some(backlog) => self.backlog = backlog,
+            None => self.give_up_backlog(),
+        }
+        Ok(())
+    }
+
+    /// The next entry must write the history, which has the keeper take a snapshot.
+    fn give_up_backlog(&mut self) {
+        self.history.unarchived = self.last_write;
+        self.backlog = Backlog::after(self.history.tip(self.last_write));
+    }
+
+    /// A later leader may need the entries after this one for the archive.
+    pub(super) fn archived_through(&self) -> u64 {
+        let has_archive = self.history.witnesses.is_some();
+        if has_archive { self.backlog.archived(&self.applied).through } else { u64::MAX }
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -202,6 +231,7 @@ impl Prover {
             (None, Proof::None) => !(has_commands && self.is_inherited()),
             (None, _) => false,
             (_, Proof::None) if !has_commands || self.may_spread => true,
+            _ if has_commands && self.backlog.is_full() => false,
             _ => self.lists().all(|list| list.confirms(|it| self.links.is(it, links::Link::is_up))),
         }
     }
@@ -314,6 +344,7 @@ impl Prover {
             if self.last_unawaited > self.secured() { self.last_unawaited } else { 0 };
         payload.settled =
             if self.last_withheld <= self.confirmed { self.end } else { self.confirmed };
+        payload.archived = Some(self.backlog.archived(&self.applied));
         let (data, after, index) = (payload.encode_to_vec(), self.last_write, self.end);
         self.checksum = chain(self.checksum, &data);
         if !payload.has_effects() {
@@ -327,6 +358,16 @@ impl Prover {
             self.tail.push_back(self.signer.sign(self.history.tip(index).reign_id, write));
         }
         self.last_write = index;
+        let shown = (index == self.last_change).then(|| without_key(data.clone().into()));
+        let shown = shown.map_or_else(|| data.clone(), |it| it.unwrap_or_default().0);
+        self.backlog.push(self.history.tip(index), clock_ms, shown);
+        if self.backlog.is_overgrown() {
+            self.give_up_backlog();
+            self.has_changed = true;
+        } else if self.history.witnesses.is_none() && self.backlog.fills_a_note() {
+            // Its first snapshot will come after these.
+            self.give_up_backlog();
+        }
         if is_awaited || matches!(self.phase, Phase::Beginning { .. }) {
             self.last_awaited = index;
         }
@@ -369,9 +410,16 @@ impl Prover {
             let (mark, through) =
                 (Some(tip(&self.history, self.applied.last_write)), self.noteable());
             let (depends_on, era) = (self.history.depends_on, era_of(self.applied.position.term));
-            let note = || Note { mark, tail: self.tail.clone().into(), depends_on, era };
+            let book = self.history.book;
+            let note = || Note { mark, tail: self.tail.clone().into(), depends_on, era, book };
             let for_all = self.last_change.min(through);
-            self.links.send(lists_of(&self.history), (for_all, through, note), now, actions);
+            self.links.send(
+                lists_of(&self.history),
+                (for_all, through, note),
+                &self.backlog,
+                now,
+                actions,
+            );
         }
         self.tell_neighbours(now, actions);
     }
@@ -435,6 +483,7 @@ impl Prover {
             && self.lists().all(|list| list.confirms(has_it))
         {
             self.confirmed = index;
+            self.backlog.confirm(index);
         }
     }
 
@@ -462,10 +511,6 @@ impl Prover {
 
 pub(super) fn read_history(store: &impl Store) -> Result<History, DiskError> {
     parse_history(store.get(HISTORY_KEY)?.unwrap_or_default())
-}
-
-pub(super) fn parse_history(value: Bytes) -> Result<History, DiskError> {
-    History::decode(value).map_err(|error| DiskError::Damaged(format!("the history: {error}")))
 }
 
 fn lists_of(history: &History) -> impl Iterator<Item = &WitnessList> {

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use keelhaul_model::note::{Mark, Note};
 
-use super::Prover;
+use super::{Backlog, Prover};
 use crate::member::Action;
 
 impl Prover {
@@ -40,7 +40,7 @@ impl Prover {
         self.neighbours.ask(None, now, actions);
         if let mark @ Some(_) = self.confirmed_mark() {
             let notes = (self.confirmed, self.confirmed, || Note { mark, ..Note::default() });
-            self.neighbours.send(std::iter::empty(), notes, now, actions);
+            self.neighbours.send(std::iter::empty(), notes, &Backlog::default(), now, actions);
         }
     }
 }

@@ -280,7 +280,12 @@ impl Prover {
             self.history.key = draw(b"key").as_ref().to_vec();
             self.signer = Signer::new(&self.history.key);
         }
-        let id = draw(b"reign").as_ref().first_chunk().map_or(0, |it| u64::from_be_bytes(*it));
+        let number =
+            |what| draw(what).as_ref().first_chunk().map_or(0, |it| u64::from_be_bytes(*it));
+        if self.history.book == 0 {
+            self.history.book = number(b"book");
+        }
+        let id = number(b"reign");
         self.history.begin_reign(id, last, !self.has_rafts_proof(is_warm, is_repeat));
         if !self.has_changed && !payload.has_effects() {
             self.history.open_bare(self.end + 1);

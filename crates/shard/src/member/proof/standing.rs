@@ -53,6 +53,9 @@ impl Prover {
             broken_links: Vec::new(),
             creation: 0,
             confirmed: self.confirmed_mark(),
+            book: self.history.book,
+            unarchived: self.history.unarchived,
+            archived: self.confirmed_mark().map(|_| self.backlog.archived(&self.applied).mark),
             depends_on: self.history.depends_on.filter(|_| is_settled),
             doubts: self.history.doubts.clone(),
         }

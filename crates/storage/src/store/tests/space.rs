@@ -333,7 +333,10 @@ async fn p1_e_a_disk_with_no_free_block_keeps_its_first_notes() {
     disk.set_capacity(disk.used_bytes());
     for shard in 0..1000 {
         let ticket = store.ask_for_note(Author { shard, ..Author::default() }).ticket;
-        store.keep_note(Keep { ticket, note: Some(Note::default()) }).await.unwrap();
+        store
+            .keep_note(Keep { ticket, note: Some(Note::default()), log: Vec::new() })
+            .await
+            .unwrap();
     }
     assert_eq!(cut_power(&disk, store).upkeep().status().notes.len(), 1000);
 }

@@ -238,6 +238,12 @@ pub(crate) struct MemoryStore {
     contents: Arc<Mutex<Contents>>,
 }
 
+/// For `recover`, on a disk that never fails.
+pub(crate) fn new_replica() -> keelhaul_shard::Replica {
+    let disk = Arc::new(CatalogDisk::empty(Device::default()));
+    keelhaul_shard::Replica::new(MemoryStore { disk, contents: Arc::default() })
+}
+
 impl MemoryStore {
     fn reach(&self, tier: Tier) -> Result<(), ReadError> {
         match tier {

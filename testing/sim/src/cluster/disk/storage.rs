@@ -6,6 +6,7 @@ use std::io::{self, IoSlice, IoSliceMut};
 use std::ops::Range;
 use std::sync::{Arc, LazyLock, Mutex};
 
+use keelhaul_model::note::archive;
 use keelhaul_storage::disk::{Disk, File, Mode, Reach};
 
 use super::{Device, lock};
@@ -93,9 +94,11 @@ impl StorageDisk {
         }
     }
 
-    /// The bytes that its files take.
+    /// The bytes that its files take, but for the catalog's archive, which holds no object's bytes.
     pub(crate) fn footprint(&self) -> u64 {
-        lock(&self.folder).names.values().map(|inode| lock(inode).footprint()).sum()
+        let folder = lock(&self.folder);
+        let files = folder.names.iter().filter(|it| !it.0.starts_with(archive::PREFIX));
+        files.map(|(_, inode)| lock(inode).footprint()).sum()
     }
 }
 

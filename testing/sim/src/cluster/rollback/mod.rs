@@ -29,8 +29,9 @@ use super::world::World;
 use crate::kernel;
 
 /// The counts that any long run must have.
-pub(super) const EVENTS: [&str; 10] = [
+pub(super) const EVENTS: [&str; 11] = [
     rootless::OUTLASTED,
+    "rollback: every member lost its disk",
     "rollback: a shard stopped",
     "rollback: a shard on old disks had every write",
     "rollback: the latest disks were put back",
@@ -89,6 +90,7 @@ impl<'a> Rollbacks<'a> {
             sleep(POLL).await;
             match kernel::chance(0.2) {
                 true => self.recover_beside_an_island().await,
+                false if kernel::chance(0.3) => self.lose_the_catalog().await,
                 false => self.go_back().await,
             }
             self.facts.is_paused.set(true);

@@ -129,6 +129,41 @@ impl Rollbacks<'_> {
         }
     }
 
+    /// Every member loses its disk, and the archive must have every confirmed write.
+    pub(super) async fn lose_the_catalog(&self) {
+        let (members, domains) = (self.world.with_role(Some(Role::Catalog)), self.domains());
+        let storage = domains.concat();
+        let wipe = |machines: &[Rc<Machine>]| {
+            tracing::info!("EMPTY {:?}", names(machines));
+            put_in(copy(machines).into_iter().map(|(machine, disk)| (machine, disk.emptied())));
+        };
+        // Each loss of a domain calls for a snapshot, which its keeper may not live to finish.
+        let losses = if domains.len() > 2 { kernel::pick(&[0, 0, 1, 2, 3]) } else { 0 };
+        for domain in &domains[..losses] {
+            self.causes.borrow_mut().emptied.extend(names(domain));
+            wipe(domain);
+            sleep(up_to(&[3000])).await;
+            some_of(&self.world.with_role(Some(Role::Keeper)), 0.5).iter().for_each(|it| it.kill());
+            require!(self.await_service().await, Check::Recovery, "a new disk has stopped a shard");
+            self.operator.await_settled().await;
+        }
+        if kernel::chance(0.4) {
+            // What commits meanwhile is confirmed by the next leaders.
+            let cut = paths_between(&members, &storage);
+            network().cut(&cut);
+            sleep(up_to(&[300, 2000])).await;
+            members.iter().for_each(|member| member.kill());
+            network().mend(&cut);
+            self.facts.write_everywhere().await;
+        }
+        let change = self.begin_change().await;
+        self.outdate_copies(change).await;
+        tracing::info!("THE CATALOG IS LOST");
+        count("rollback: every member lost its disk");
+        wipe(&self.world.with_role(Some(Role::Catalog)));
+        self.recover(None, &[]).await;
+    }
+
     async fn choose_target(&self) -> Target {
         let before = self.world.shards();
         let change = self.begin_change().await;

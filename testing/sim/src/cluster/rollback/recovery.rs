@@ -121,6 +121,7 @@ impl Rollbacks<'_> {
             abandon: Vec::new(),
             stopped: Default::default(),
             backup: backup.as_ref().map(inspect),
+            new_replica: Box::new(|| Ok(crate::cluster::disk::new_replica())),
             report: |line| tracing::info!("{line}"),
         };
         let (plan, retired, salvage) = retire(&mut recovery).await;
