@@ -34,6 +34,9 @@ A history of the rules takes about 0.3 s of a core, and one of a cluster 10 to 3
 
 Only the first has a test of its own. The second came in 4 of about 60 histories, and the third in one.
 
+Of about 150 further histories of a cluster and 1,100 of the rules, one failed, and that is **open**. In seed 1146 at 9f5027fb, a gateway that had been added
+0.8 s before served a read 0.1 s after the token's revocation had succeeded. A revocation tells only the gateways in the map, and this one was probably not there yet.
+
 ## Twenty fixes, by lot
 
 Between 195dfb0a and 5bd4df9f, 120 commits changed both a server's source and `journal/bugs`. Python's `random.Random(63).sample` chose twenty
