@@ -114,6 +114,38 @@ def power_cut_as_the_witnesses_change(nemesis: Any) -> None:
     await_service(nemesis, 140, "after a power cut, as a node joined the lists")
 
 
+@fault(15, 91, 465, mild=False, times=2)
+def power_cuts_beside_dead_members(nemesis: Any) -> None:
+    """A minority of one shard and a storage node stay away, and the rest lose power twice."""
+    farm, leader = nemesis.farm, leader_of(nemesis)
+    dead = nemesis.random.sample(farm.shard(leader.shard), farm.members // 2)
+    nemesis.struck += dead
+    farm.power_cut(dead := [*dead, nemesis.pick("storage")])
+    for _ in range(2):
+        nemesis.hold(0, 1, 3)
+        farm.power_cut([it for it in farm.all() if it not in dead])
+        start_all(nemesis, but=dead)
+        await_service(nemesis, 465, "with a bare majority, after a power cut")
+    nemesis.hold(2)
+
+
+@fault(10, 17, 466, mild=False, times=2)
+def old_member_in_a_bare_majority(nemesis: Any) -> None:
+    """The rest of that majority may have been cut off. Then it lacks writes, and must not answer."""
+    farm, old = nemesis.farm, nemesis.pick("catalog")
+    rest = nemesis.random.sample(peers_of(nemesis, old), farm.members - 1)
+    returning, away = rest[: len(rest) // 2], rest[len(rest) // 2 :]
+    old.snapshot()
+    if is_behind := nemesis.random.random() < 0.5:
+        farm.cut(returning, nemesis.others(returning))
+    nemesis.hold(3)
+    farm.power_cut(farm.all())
+    farm.mend()
+    old.put_snapshot_back()
+    start_all(nemesis, but=away)
+    nemesis.hold(10 if is_behind else 6)
+
+
 def go_back_for_a_while(nemesis: Any, old_witnesses: int, between: Any = None) -> None:
     """A whole shard runs on old copies, and only storage nodes know better. It must answer nobody."""
     farm = nemesis.farm

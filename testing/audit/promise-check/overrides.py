@@ -21,7 +21,7 @@ from pathlib import Path
 from clients import Native
 from content import body
 from farm import GRACE_S, shell, until
-from faults import Story, fault, flip_bits_in
+from faults import Nemesis, Story, fault, flip_bits_in
 from probes import code_of, codes_of, linked, place, save
 from recovery import NO_LOSS, has_gone_back, recover, resume_collection
 from wire import BLOCK, Error, Fixed, crc64, info, new_key
@@ -532,9 +532,9 @@ async def use_a_name(nemesis, gateway, name):
     return None
 
 
-@apart(51, 87)
+@apart(51, 87, 467)
 async def long_outage_of_the_root(nemesis):
-    """Every gateway must go on serving the other shards' names, however long the root is away."""
+    """Gateways must go on serving the other shards' names, though a gateway and a storage node die too."""
     farm, names = nemesis.farm, [f"{it}/a" for it in range(60)]
     shell(*farm.command("mb", "kh://settings"))
     for gateway in (gateways := farm.all("gateway")):
@@ -542,6 +542,7 @@ async def long_outage_of_the_root(nemesis):
             for name in names:
                 await save(link, name)
     nemesis.struck += nemesis.random.sample(farm.shard(0), farm.members // 2 + 1)
+    nemesis.struck += [gateways.pop(), nemesis.random.choice(farm.all("storage"))]
     for node in nemesis.struck:
         node.kill()
     began = now()
@@ -558,7 +559,7 @@ async def long_outage_of_the_root(nemesis):
         await asyncio.sleep(2)
         for gateway in gateways:
             wrong = await use_a_name(nemesis, gateway, nemesis.random.choice(served))
-            nemesis.claim([87], not wrong, f"after {now() - began:.0f} s, {wrong}")
+            nemesis.claim([87, 467], not wrong, f"after {now() - began:.0f} s, {wrong}")
     for gateway in gateways:
         codes = set(await heads_of([it for it in names if it not in served], gateway))
         nemesis.claim([51, 87], not codes & {"OK", *DENIALS}, f"the root's names got {codes}")
@@ -635,6 +636,46 @@ async def late_commit_at_a_listed_gateway(nemesis):
 @apart(94)
 async def late_commit_at_a_removed_gateway(nemesis):
     await commit_after_the_audit(nemesis, is_removed=True)
+
+
+@apart(1, 97, 470)
+async def late_commits_after_their_nodes_have_left(nemesis: Nemesis) -> None:
+    """Puts have sealed chunks on just two nodes, and cannot commit until those are dead and removed."""
+    farm, gateway, data = nemesis.farm, nemesis.pick("gateway"), os.urandom(BLOCK)
+    other = farm.config_for(next(it for it in farm.all("gateway") if it is not gateway).address)
+    admin, names = [farm.program, "admin", "--config", other], [f"late-{it}" for it in range(40)]
+    *dead, unreached = farm.all("storage")[:3]
+    if farm.machines < 5:
+        return
+    # The gateway gives its commits up after eight seconds.
+    farm.settings = farm.settings | {"keeper": farm.settings["keeper"] | {"dead_after": "2s"}}
+    farm.generate()
+    for keeper in farm.all("keeper"):
+        keeper.kill()
+    nemesis.heal()
+    shell(*farm.command("mb", "kh://settings"))
+    async with linked(nemesis.scene, gateway) as link, contextlib.AsyncExitStack() as stack:
+        puts = (link.open("put", place(it) | {3: new_key(), 7: Fixed(1)}) for it in names)
+        streams = [await stack.enter_async_context(it) for it in puts]
+        await asyncio.sleep(1)
+        farm.cut([gateway], [*farm.all("catalog"), unreached])
+        for stream in streams:
+            await stream.send(data, 1, 0, BLOCK)
+            stream.end({1: BLOCK, 2: Fixed(crc64(data))})
+        await asyncio.sleep(1)
+        if not all(it.metrics().get("storage_chunks") for it in dead):
+            raise RuntimeError("the chunks are not sealed")
+        farm.retire(dead)
+        farm.generate()
+        shell(*admin, "apply", farm.dir, timeout=60)
+        farm.mend()
+        codes = await codes_of((it.answer() for it in streams), 30)
+    print(f"  the late commits got {dict(collections.Counter(codes))}", flush=True)
+    for name, code in zip(names, codes):
+        url = f"kh://settings/{name}"
+        is_named = code == "OK" or run(farm, "stat", url)
+        is_lost = is_named and not run(farm, "cp", url, farm.root / "late")
+        nemesis.claim([1, 97, 470], not is_lost, f"a put that got {code} has lost its chunk")
 
 
 def bytes_read(node):

@@ -147,6 +147,8 @@ def drain_a_front(it: Teller, nemesis: Any) -> None:
     for node in farm.all():
         found = ask(node, "healthz").status, b"private-name" in ask(node, "metrics").data
         it.expect([451], f"the health and metrics of a {node.role}", found, (200, False))
+        is_named = it.bucket.encode() in ask(node, "metrics").data
+        it.expect([124, 472], f"a {node.role} names a bucket to a stranger", is_named, False)
     it.soon([375, 451], "a front is ready", lambda: ask(front, "readyz").status, 200)
     it.expect([375], "its node keys", [*front.home.glob("*.key")], [])
     it.config = front.home / "client.toml"

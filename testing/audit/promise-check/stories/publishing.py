@@ -19,6 +19,8 @@ def publish_a_bucket(it: Teller) -> None:
     old, _ = it.make("--keep-old=1d").put("a", b"secret"), it.put("a", b"public")
     status = it.s3("PUT", "b", b"b", x_amz_acl="public-read").status
     it.expect([362], "a public put, in private", (status >= 400, it.get("b")), (True, "NotFound"))
+    found = it.s3("PUT", "?acl", x_amz_acl="public-read").status, it.unsigned("GET", "a")
+    it.expect([361], "a public ACL, and then a stranger's get", found, (501, 403))
     it.s3_must("PUT", "?policy", policy(it, Resource=f"arn:aws:s3:::{it.bucket}/*").encode())
     status = it.s3("PUT", "b", b"b", x_amz_acl="private").status
     it.expect([362], "a private put, in public", (status >= 400, it.get("b")), (True, "NotFound"))
