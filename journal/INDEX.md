@@ -814,6 +814,7 @@
 
 - [The audit of live uploads, access logs and mirrors](runs/audit-of-live-uploads-logs-and-mirrors.md).
 - [The audit of notes, recovery and bad links](runs/audit-of-notes-and-recovery.md).
+- [The audit of tickets, places and cold majorities](runs/audit-of-tickets-places-and-cold-majorities.md).
 - [The audits of the promises, up to `ef32bf44`](runs/audits.md).
 - [Benchmarks of the catalog](runs/catalog.md).
 - [Benchmarks of erasure coding](runs/coding.md).

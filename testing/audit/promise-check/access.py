@@ -47,7 +47,7 @@ async def prepare(load: Any) -> None:
                 name=request[2],
                 code=code,
                 version=decode(answer).get(1) if has_version else None,
-                clock=wall_clock() + round(link.ahead_ms / 1000 / CLOCK_STEP_S) * CLOCK_STEP_S,
+                clock=wall_clock() + round(link.wall_ahead_ms / 1000 / CLOCK_STEP_S) * CLOCK_STEP_S,
                 start=start,
                 end=time.monotonic(),
             )

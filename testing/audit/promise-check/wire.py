@@ -303,6 +303,7 @@ class Connection:
             self.close()
             raise Error(CODES.get(int.from_bytes(payload[4:6]), "NoDial"), definite=True)
         self.ahead_ms = decode(payload).get(2, 0) - int(time.time() * 1000)
+        self.wall_ahead_ms = self.ahead_ms - decode(payload).get(12, 0)  # O-2
         Dates.origin = decode(payload).get(10) or Dates.origin
         self.task = asyncio.create_task(self.serve())
         return self
