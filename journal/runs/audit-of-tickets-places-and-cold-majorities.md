@@ -21,8 +21,8 @@ about a second, calls were still succeeding, and none that was under way was ove
 
 A debug build of `667b6be8`, which has the ranges' terms and the numbers of undos, then ran on `copies` (seeds 710360 and 710370), at a load of 550 to 1,100, until it was stopped. Its 21 faults
 and scenes met 223,655 attempts. Many promises of availability broke, and so did 90, 96 and 135, by time limits. The judge also called one version "made by no write" (2, 3, 46).
-Two copies with no key, both of unknown outcome, had been sent to that name, and one's source had just that size. The judge matches such copies greedily, and
-had probably given that one to the version before. It is not mended. Later commits were not run at all.
+Two copies with no key, both of unknown outcome, had been sent to that name, and their sources' sizes explain both that version and the one before. The judge matches such copies greedily,
+and the first copy fitted either. That false alarm is not mended. Later commits were not run at all.
 
 ## Each broken promise
 
