@@ -58,7 +58,7 @@ pub(crate) struct Args {
 
 // What a URL for a prefix can ask of the front.
 #[derive(clap::Args)]
-#[group(requires = "prefix", conflicts_with_all = ["upload", "part"])]
+#[group(requires = "prefix", conflicts_with_all = ["upload", "part", "version", "pin"])]
 struct Stream {
     /// Make each PUT a live upload, which can be followed. Playlists (.mpd, .m3u8) are put whole
     #[arg(long)]
