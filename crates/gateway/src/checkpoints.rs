@@ -13,6 +13,7 @@ use keelhaul_catalog::{Checkpoint, Error as CatalogError, Interruption, Live, Wr
 use keelhaul_chunks::{FEWEST_EXTENTS, MAX_EXTENTS, Saved, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Extent;
+use keelhaul_model::defect::Defect;
 use keelhaul_model::object::{Progress, Put};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Outcome};
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -272,7 +273,7 @@ impl<'a> Checkpoints<'a> {
 fn next_renewal(call: Call<'_>) -> Instant {
     Instant::now()
         + match call.gateway.maps.borrow().keeper.abandon_after_ms {
-            0 => LONGEST_REST,
+            ms if ms == 0 || Defect::RareRenewal.is_planted() => LONGEST_REST,
             ms => Duration::from_millis(ms / 3).clamp(CHECK_EVERY, LONGEST_REST),
         }
 }

@@ -31,6 +31,9 @@ pub enum Defect {
     NoDeleteInFeed,
     /// `panics`: a gateway panics in one request of fifty, before it has looked at it.
     Panics,
+    /// `rare-renewal`: a gateway renews a checkpoint once a minute, however short `abandon_after` is. The
+    /// keeper then gives up a stalled upload whose gateway knows nothing of that.
+    RareRenewal,
 }
 
 impl Defect {
@@ -54,6 +57,7 @@ impl Defect {
             Self::AnyPosition => "any-position",
             Self::NoDeleteInFeed => "no-delete-in-feed",
             Self::Panics => "panics",
+            Self::RareRenewal => "rare-renewal",
         };
         *PLANTED == name
     }

@@ -107,6 +107,8 @@ fn p1_d_collection_with_no_fence_is_caught() {
     catches("no-fence", "P1.f", |builder| {
         let cluster = builder.set("gateway.max_chunk_age=100ms");
         let cluster = cluster.set("keeper.abandon_after=500ms").set("keeper.grace=1s").start();
+        cluster.set_env("gateway-0", "KEELHAUL_DEFECT", "rare-renewal");
+        cluster.restart("gateway-0");
         let mut trial = Trial::on(&cluster);
         // A stall cannot be ended from outside, so a slow machine gets a longer one.
         let staged =

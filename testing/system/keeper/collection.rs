@@ -332,7 +332,8 @@ fn p2_f_chunks_that_a_retry_inherited_are_kept_although_their_upload_is_fenced()
 
 #[test]
 fn p1_d_an_upload_that_outlives_the_collectors_timeout_fails_or_is_whole() {
-    let cluster = Harness::start(Cluster::builder().set("keeper.abandon_after=2s"));
+    let builder = Cluster::builder().env("KEELHAUL_DEFECT", "rare-renewal");
+    let cluster = Harness::start(builder.set("keeper.abandon_after=2s"));
     let ending = cluster.runtime.block_on(async {
         let bytes = random_bytes(1, LONG + MIB);
         let mut upload = cluster.client.upload(BUCKET, "slow", None, PutOptions::default());
