@@ -23,7 +23,7 @@ pub struct Plan {
     pub replaces_token_key: bool,
     /// Nobody can tell what was last revoked or made private, so all access is withdrawn.
     pub(super) begins_closed: bool,
-    /// Some member still has a cluster map or a range of keys, or cannot be read.
+    /// Some member still has a cluster map or a range of keys, or cannot be read. The archive does not count.
     pub has_catalog: bool,
     /// A person has agreed to it, and to no greater loss however small.
     pub(super) is_binding: bool,
@@ -69,6 +69,8 @@ impl Plan {
         let readable = copies.clone().map(|it| it.0.clone()).collect();
         // The shards of two generations are never mixed.
         let of = |it: &Visit| it.account.tenure.generation;
+        let has_catalog = !survey.unreadable.is_empty()
+            || is_any_used(recovery, copies.clone().map(|it| it.1).collect()).await?;
         let is_outdone = |copy: &Copy| {
             let is_its = |it: &&Copy| it.author().is_same_creation(copy.author());
             survey.rebuilt.iter().filter(is_its).any(|it| of(&it.member) == of(&copy.member))
@@ -117,18 +119,27 @@ impl Plan {
                 "The token key will be replaced, {why}. Every client needs a new token."
             ));
         }
-        let (has_catalog, is_binding) = (salvage.is_some() || !survey.unreadable.is_empty(), false);
         let plan = Self {
             replaces_token_key,
             begins_closed,
             has_catalog,
-            is_binding,
+            is_binding: false,
             readable,
             losses,
             lines,
         };
         Ok((plan, salvage))
     }
+}
+
+/// Whether any of the members' `copies` has a cluster map, or keys that the backup would replace.
+async fn is_any_used(recovery: &Recovery, copies: Vec<&Copy>) -> anyhow::Result<bool> {
+    let members = Vec::from_iter(copies.iter().map(|it| it.member.clone()));
+    Ok(match &recovery.backup {
+        _ if copies.iter().any(|it| it.map.is_some()) => true,
+        Some(backup) => Salvage::beside(backup, &members).await?.is_some(),
+        None => false,
+    })
 }
 
 fn silences(survey: &Survey) -> Vec<String> {
