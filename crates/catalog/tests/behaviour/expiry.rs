@@ -128,7 +128,7 @@ async fn many_pages_of_receipts_go_in_few_commits() {
     let world = World::start().await;
     let (gateway, keeper, brief) = (world.gateway(), world.gateway(), Duration::from_millis(200));
     for _ in 0..25 {
-        let deletes = [(); 100].map(|()| gateway.remove("a", new_key()));
+        let deletes = (0..100).map(|_| gateway.remove("a", new_key()));
         futures::future::try_join_all(deletes).await.unwrap();
     }
     world.pass(2 * brief).await;
