@@ -144,7 +144,8 @@ impl Notes {
             let file = files.open(disk, which)?;
             let size = file.size()?;
             if size < room {
-                file.write_slice(&vec![0; (room - size) as usize], size)?;
+                // Zeros may become holes, as in a copy of the folder.
+                file.write_slice(&vec![0xff; (room - size) as usize], size)?;
             }
             // The last process may have died before it synced the one that the next save relies on.
             file.sync()?;
@@ -217,10 +218,17 @@ impl Notes {
     pub(super) fn save(&self, disk: &dyn Disk, number: u64, log_room: u64) -> Result<(), Error> {
         let mut files = self.files.lock();
         let files = files.as_mut().ok_or(Error::Closed)?;
-        if files.saved < number {
-            self.save_edition(files, disk, log_room, false)?;
+        if files.saved >= number {
+            return Ok(());
         }
-        Ok(())
+        match self.save_edition(files, disk, log_room, false) {
+            // The room that was set aside is not all there. The notes alone need only a file's first pages.
+            Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
+                files.end = None;
+                Ok(self.save_edition(files, disk, log_room, true)?)
+            }
+            saved => Ok(saved?),
+        }
     }
 
     /// Files every write so far, in logs to which no more will be added, and lists the volumes.
