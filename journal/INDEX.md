@@ -835,6 +835,7 @@
 - [The mutants of the proof, on `82ad3e2c` and after the leap](runs/mutants-of-the-proof.md).
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
+- [The archive meets every suite](runs/the-archive-meets-every-suite.md). Run every suite before a change of format lands, not after.
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
 - [Two mutants that the simulator had stopped noticing](runs/two-surviving-mutants.md).
 

@@ -29,4 +29,9 @@ The suites in Go and Python are tests of a small Rust program, one for each modu
 
 No test's limits, load or seed changed. None has yet been moved from real processes to the simulator.
 
+## The result
+
+One `.ci/run` on 32 cores, with its dependencies already built, took 1,032 s: builds and lint 231, fuzzing 17, the suites 456 with the simulators' 163 beside them,
+and the fault tests 319. The aim of 15 minutes is missed by two. The fault tests are the next thing to move to the simulator.
+
 **Topic:** Testing and measuring. One serial suite and a queue of file locks were most of the wait.
