@@ -52,6 +52,12 @@ impl World {
 
     pub(crate) async fn on(shards: Shards) -> Self {
         let world = Self { shards };
+        // A shard that had no list yet would be given neighbours by the first map.
+        for shard in world.shards.map() {
+            let client = world.shards.connect().shard(&shard);
+            let list = async || client.order(Order::default(), attempt()).await.ok()?.witnesses;
+            eventually_some("the shard has its empty list of witnesses", list).await;
+        }
         let keeper = world.gateway();
         keeper.create_map(world.map()).await.unwrap();
         keeper.buckets().create(BUCKET, key("first")).await.unwrap();
