@@ -136,6 +136,8 @@ async fn a_fence_whose_map_was_lost_is_replaced() {
 async fn p1_b_a_write_that_meets_the_fence_needs_the_root_only_if_a_group_has_changed() {
     let world = World::start().await;
     let (keeper, gateway) = (world.gateway(), world.gateway_that_never_polls());
+    // The first look at the map starts its one poll, which must not pass for a read by the write.
+    gateway.map().await;
     for (name, changes_a_group) in [("same", false), ("changed", true)] {
         let upload = gateway.upload(name, key("k"), "bytes").await;
         if changes_a_group {
