@@ -338,7 +338,7 @@
 - [A URL said NoSuchBucket after a put in that bucket had succeeded](bugs/missing-bucket-is-remembered.md).
 - [A delete with an empty or misspelt version id removed the current object](bugs/misspelt-version-id-deletes-the-object.md).
 - [A gateway of 64 MiB carried less than one of 63](bugs/more-memory-carries-less.md).
-- [A gateway that is being added takes a token that has just been revoked](bugs/new-gateway-takes-a-revoked-token.md).
+- [A gateway that is being added took a token that had just been revoked](bugs/new-gateway-takes-a-revoked-token.md).
 - [New storage nodes that were not up yet stopped all writes](bugs/nodes-that-never-came-stop-all-writes.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
 - [A download lost its version at a gateway that lacked its shard](bugs/only-gateway-cannot-renew-a-version.md).

@@ -1,7 +1,7 @@
 //! Which tokens are good now, and the ending of connections whose tokens no longer are (O-3).
 //!
-//! Revocations and tenants' limits arrive with the cluster map, and keys in files. Neither is
-//! looked at for a request: one task goes through the connections once a second. A revocation is
+//! Revocations and tenants' limits arrive with the cluster map, and keys in files. One task goes
+//! through the connections once a second. A revocation is
 //! also [told](crate::revoking) by the gateway that made it, and is then acted on at once.
 //!
 //! A gateway that may have missed a revocation cannot tell which tokens are good. It takes nothing new,
@@ -78,6 +78,8 @@ pub(crate) struct Access {
     is_uninformed: watch::Sender<bool>,
     /// A date in Unix seconds that has come, even if this gateway's clock is slow.
     least_date: AtomicU64,
+    /// The stamp of the last map that was found to list this gateway.
+    listed_in: AtomicU64,
 }
 
 #[derive(Default)]
@@ -97,8 +99,9 @@ struct Targets {
 impl Access {
     pub(crate) fn new(verifier: Verifier, map: &ClusterMap, budget: &Budget) -> Self {
         let (revoked, connections, was_told, is_uninformed, least_date) = Default::default();
-        let verifier = RwLock::new(verifier);
-        let access = Self { verifier, revoked, connections, was_told, is_uninformed, least_date };
+        let (verifier, listed_in) = (RwLock::new(verifier), AtomicU64::new(!map.stamp));
+        let access =
+            Self { verifier, revoked, connections, was_told, is_uninformed, least_date, listed_in };
         access.adopt(map, budget);
         access
     }
@@ -142,6 +145,22 @@ impl Access {
     pub(crate) async fn informed(&self) {
         // `self` holds the sender, so the wait cannot fail.
         _ = self.is_uninformed.subscribe().wait_for(|it| !it).await;
+    }
+
+    /// Returns when no revocation may reach this gateway.
+    pub(crate) async fn uninformed(&self) {
+        _ = self.is_uninformed.subscribe().wait_for(|it| *it).await;
+    }
+
+    /// Whether `map` lists this gateway, which is called `name`, so that it is told of later revocations.
+    pub(crate) fn is_listed(&self, name: &str, map: &ClusterMap) -> bool {
+        if self.listed_in.load(Relaxed) != map.stamp {
+            if map.gateways.iter().all(|it| it.name != name) {
+                return false;
+            }
+            self.listed_in.store(map.stamp, Relaxed);
+        }
+        true
     }
 
     /// What the latest `map` revokes is ended before any stream moves again.

@@ -2,7 +2,8 @@
 //!
 //! The cluster map does not reach a gateway that is cut off from the root shard. So the gateway that
 //! has committed a revocation also tells it to each of the others. A gateway that starts later
-//! reads the map before it serves.
+//! reads the map before it serves. One that the map does not list is told nothing, so it reads the map
+//! before [each request](check).
 //!
 //! Nothing else counts as confirmation. A gateway whose address refuses connections has probably
 //! stopped, but a firewall can do the same for one that still serves its clients.
@@ -14,12 +15,15 @@ use std::future::ready;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, stream};
+use keelhaul_catalog::Author;
 use keelhaul_model::cluster::node_request::Operation;
 use keelhaul_model::cluster::{self, ClusterMap, Revocation};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::Dialer;
+use keelhaul_node::token::Rejected;
 use tokio::time::{Instant, sleep, timeout_at};
 
+use crate::access::unauthenticated;
 use crate::call::Call;
 use crate::policy;
 use crate::state::Gateway;
@@ -28,6 +32,34 @@ use crate::timers::CHECK_EVERY;
 /// How long each gateway has to confirm. Longer outlasts slower restarts, and tells the operator
 /// later of a gateway that may still be taking the token.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
+
+/// Fails if the revocation of the request's token may have been confirmed.
+///
+/// A gateway that its own map lists has been told of every later revocation, and that map has the others.
+pub(crate) async fn check(call: Call<'_>) -> Result<(), Error> {
+    let (Gateway { access, maps, node, .. }, pass) = (&**call.gateway, &call.session.pass);
+    access.check_informed(pass)?;
+    if !access.is_listed(node.name(), &maps.borrow()) {
+        Box::pin(read_map(call)).await?;
+    }
+    match pass.is_revoked_in(&maps.borrow()) {
+        true => Err(unauthenticated(Rejected::Revoked)),
+        false => Ok(()),
+    }
+}
+
+async fn read_map(call: Call<'_>) -> Result<(), Error> {
+    let (Gateway { access, catalog, .. }, pass) = (&**call.gateway, &call.session.pass);
+    tokio::select! {
+        biased;
+        () = access.uninformed() => access.check_informed(pass),
+        map = catalog.refresh_map() => match map {
+            // An operator must be able to see what is wrong with the root.
+            Err(error) if !pass.is_for_operator => Err(Error::new(ErrorKind::Unavailable, error.to_string())),
+            _ => Ok(()),
+        },
+    }
+}
 
 /// Takes this gateway off the map's former ones, whenever it finds itself only there. It then
 /// [serves only while it reaches the root shard](crate::standing), and need not be told. Never returns.

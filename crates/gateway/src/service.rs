@@ -27,8 +27,8 @@ use crate::session::Session;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
 use crate::{
-    admin, context, copy, follow, get, multipart, names, price, put, settings, validate, versions,
-    wait,
+    admin, context, copy, follow, get, multipart, names, price, put, revoking, settings, validate,
+    versions, wait,
 };
 
 /// How much of a WELCOME the gateways' addresses may take, which is enough for about 400. A client takes
@@ -43,7 +43,7 @@ const WARNING_SPACING_MS: u64 = 100;
 
 impl Call<'_> {
     async fn admit(self) -> Result<(), Error> {
-        self.gateway.access.check_informed(&self.session.pass)?;
+        revoking::check(self).await?;
         let step = match self.activity.kind() {
             // An operator who is only watching is not refused, and does not count as a second tenant.
             Kind::Admin => return Ok(()),

@@ -140,6 +140,22 @@ async fn s_6_a_gateway_that_is_not_in_the_map_serves_only_while_it_reaches_the_r
     eventually("the unlisted one serves again", async || serves("gateway-1").await).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn s_6_a_gateway_that_is_not_in_the_map_takes_no_request_after_its_tokens_revocation() {
+    let farm = Farm::replicated(|_| {}).await;
+    let cluster = &farm.cluster;
+    leave_out(cluster, &farm.client, "gateway-1").await;
+    let operator = client_at(cluster, "gateway-0", &mint(cluster, &["--admin"]));
+    for _ in 0..10 {
+        let token = mint(cluster, &[]);
+        let reader = client_at(cluster, "gateway-1", &token);
+        let head = async || reader.head(BUCKET, "clip", None).await.unwrap_err().kind();
+        eventually("it serves", async || head().await == ErrorKind::NotFound).await;
+        operator.admin_policy(Some(Change::Revoke(revocation_of(&token)))).await.unwrap();
+        assert_eq!(head().await, ErrorKind::Unauthenticated);
+    }
+}
+
 #[test]
 fn s_6_a_gateway_that_is_removed_while_it_is_cut_off_is_told_until_it_knows() {
     Lab::run(Cluster::builder().caching().gateways(2).storage(3).catalog_shards(1), |lab| {
