@@ -339,25 +339,10 @@ pub async fn restart_in_turn(
         }
         let names: Vec<_> = batch.iter().map(|node| node.name.as_str()).collect();
         note!("restarting {}", names.join(" "));
-        // The cluster's health says nothing of fronts and mirrors.
-        let is_ready = |node: &Node| {
-            http::get(
-                topology.machine(node).address(node.metrics_port()),
-                "/readyz",
-                ANSWER_TIMEOUT,
-            )
-            .is_ok()
-        };
+        // A front or a mirror that is down leaves the cluster healthy.
+        let is_ready =
+            |node| http::get(topology.metrics_address(node), "/readyz", ANSWER_TIMEOUT).is_ok();
         let watched = batch.iter().find(|node| node.role.is_client() && is_ready(node));
-        if let Some(node) = watched {
-            let address = topology.machine(node).address(node.metrics_port());
-            let metrics = http::get(address, "/metrics", ANSWER_TIMEOUT).unwrap_or_default();
-            ensure!(
-                !metrics.lines().any(|line| line == "keelhaul_could_start 0"),
-                "{} could not start again; its log says why",
-                node.name
-            );
-        }
         restart(&batch)?;
         let began = Instant::now();
         while let Some(node) = watched.filter(|node| !is_ready(node)) {

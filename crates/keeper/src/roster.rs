@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use keelhaul_model::chunk::Scheme;
-use keelhaul_model::cluster::{self, ClusterMap, Gateway, Shard, Site, StorageNode};
+use keelhaul_model::cluster::{self, ClientNode, ClusterMap, Gateway, Shard, Site, StorageNode};
 use keelhaul_model::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,12 @@ pub struct Roster {
     pub gateways: BTreeMap<String, String>,
     /// Their addresses.
     pub keepers: BTreeMap<String, String>,
+    /// Where the separate S3 fronts serve their metrics.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub fronts: BTreeMap<String, String>,
+    /// Where the mirrors serve theirs.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub mirrors: BTreeMap<String, String>,
     /// One that is left out is drained, and then forgotten.
     pub storage: BTreeMap<String, Storage>,
 }
@@ -198,6 +204,11 @@ impl Roster {
         map.gateways = gateways.map(|(name, address)| Gateway { name, address }).collect();
         let keepers = self.keepers.clone().into_iter();
         map.keepers = keepers.map(|(name, address)| cluster::Keeper { name, address }).collect();
+        let clients = [(&self.fronts, false), (&self.mirrors, true)].map(|(nodes, is_mirror)| {
+            let nodes = nodes.clone().into_iter();
+            nodes.map(move |(name, address)| ClientNode { name, address, is_mirror })
+        });
+        map.client_nodes = clients.into_iter().flatten().collect();
         self.enrol_shards(&mut map.shards);
         self.enrol_storage(map);
     }
@@ -445,6 +456,8 @@ pub(crate) mod tests {
             catalog_names,
             gateways,
             keepers,
+            fronts: BTreeMap::new(),
+            mirrors: BTreeMap::new(),
             storage,
         }
     }

@@ -192,6 +192,8 @@ pub enum WarningKind {
     ZeroTime,
     /// A shard lacks writes that a storage node has heard of, and which may have been confirmed.
     WritesInDoubt,
+    /// A separate S3 front or a mirror is down, or the keeper cannot reach its port for metrics.
+    NoAnswer,
     /// A kind that a later version has added.
     #[serde(other)]
     Other,

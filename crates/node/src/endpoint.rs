@@ -1,4 +1,4 @@
-//! The plain HTTP endpoint for monitoring: `/metrics`, `/healthz`, `/servez` and `/readyz`.
+//! The plain HTTP endpoint for monitoring: `/metrics`, `/healthz`, `/servez`, `/readyz` and `/startz`.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -15,6 +15,7 @@ use prometheus_client::registry::Registry;
 
 use crate::http::{self, Response, response};
 use crate::metrics::{read_token, without_names};
+use crate::next_start;
 
 /// Shorter frees an idle socket's place sooner, and cuts off the scrapes of a busy node.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
@@ -22,7 +23,7 @@ const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const TEXT: &str = "text/plain; charset=utf-8";
 
-const PATHS: &str = "try /metrics, /healthz, /servez or /readyz\n";
+const PATHS: &str = "try /metrics, /healthz, /servez, /readyz or /startz\n";
 
 type Refusal = (StatusCode, &'static str);
 const BAD_METRIC: Refusal = (StatusCode::INTERNAL_SERVER_ERROR, "bad metric\n");
@@ -61,6 +62,11 @@ pub(crate) async fn serve(listener: TcpListener, endpoint_state: Arc<EndpointSta
                 "/servez" => response(StatusCode::OK, TEXT, signed("serving")),
                 "/readyz" if endpoint_state.catching_up.get() == 1 => refusal("catching up\n"),
                 "/readyz" => response(StatusCode::OK, TEXT, signed("ready")),
+                // The reason may quote a file of keys, so only the log has it.
+                "/startz" if next_start::obstacle().is_some() => {
+                    response(StatusCode::SERVICE_UNAVAILABLE, TEXT, signed("could not start"))
+                }
+                "/startz" => response(StatusCode::OK, TEXT, signed("could start")),
                 _ => response(StatusCode::NOT_FOUND, TEXT, PATHS),
             }
         }

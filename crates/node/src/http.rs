@@ -25,6 +25,7 @@ const MAX_CONNECTIONS: u32 = 64;
 const MAX_SILENT: u32 = 128;
 const MAX_REQUEST_BYTES: usize = 16 << 10;
 const MAX_PAGE_BYTES: u64 = 64 << 20;
+const MAX_PROBE_BYTES: u64 = 1 << 10;
 
 /// A request, whose body is never read.
 pub type Request = hyper::Request<hyper::body::Incoming>;
@@ -70,10 +71,25 @@ pub fn get_as(
     let mut socket = TcpStream::connect_timeout(&address, timeout)?;
     socket.set_read_timeout(Some(timeout))?;
     socket.write_all(format!("GET {path} HTTP/1.0\r\n{header}\r\n").as_bytes())?;
-    match io::read_to_string(socket.take(MAX_PAGE_BYTES))?.split_once("\r\n\r\n") {
-        Some((head, body)) if head.split(' ').nth(1) == Some("200") => Ok(body.to_owned()),
+    match parse(&io::read_to_string(socket.take(MAX_PAGE_BYTES))?) {
+        (true, body) => Ok(body),
         _ => Err(io::Error::other("the answer is not 200")),
     }
+}
+
+/// Whether a probe such as `/startz` answers 200, and what it says. It has no timeout.
+pub async fn probe(address: &str, path: &str) -> io::Result<(bool, String)> {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let mut socket = keelhaul_env::net::TcpStream::connect(address).await?;
+    socket.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await?;
+    let mut answer = String::new();
+    socket.take(MAX_PROBE_BYTES).read_to_string(&mut answer).await?;
+    Ok(parse(&answer))
+}
+
+fn parse(answer: &str) -> (bool, String) {
+    let (head, body) = answer.split_once("\r\n\r\n").unwrap_or_default();
+    (head.split(' ').nth(1) == Some("200"), body.to_owned())
 }
 
 async fn converse<F: Future<Output = Response>>(

@@ -18,7 +18,7 @@ pub fn signature(name: &str, pid: u32) -> String {
     format!("{name}, process {pid}\n")
 }
 
-/// Serves `/metrics`, `/healthz`, `/servez` and `/readyz` until it is dropped.
+/// Serves `/metrics`, `/healthz`, `/servez`, `/readyz` and `/startz` until it is dropped.
 pub struct Monitor {
     name: String,
     state: Arc<EndpointState>,

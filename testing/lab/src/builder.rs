@@ -36,6 +36,11 @@ impl Builder {
         self.argument(format!("--catalog-members={count}"))
     }
 
+    /// A separate S3 front, `s3-0`.
+    pub fn front(self) -> Self {
+        self.argument("--s3".to_owned())
+    }
+
     /// Each gateway's budget, such as `"64MiB"`. The program's memory is given besides.
     pub fn gateway_memory(self, budget: &str) -> Self {
         let size = budget.parse::<Size>().expect("a size").0 + machine::PROGRAM_MEMORY.0;

@@ -193,15 +193,20 @@ impl Cluster {
     }
 
     fn try_nodes(&self) -> Option<Vec<NodeStatus>> {
-        let output = self.control("status").arg("--json").output().ok()?;
-        let mut status: Value = serde_json::from_slice(&output.stdout).ok()?;
-        serde_json::from_value(status.get_mut("nodes")?.take()).ok()
+        self.listed("nodes")
     }
 
-    /// One node, as it is now.
+    fn listed(&self, kind: &str) -> Option<Vec<NodeStatus>> {
+        let output = self.control("status").arg("--json").output().ok()?;
+        let mut status: Value = serde_json::from_slice(&output.stdout).ok()?;
+        serde_json::from_value(status.get_mut(kind)?.take()).ok()
+    }
+
+    /// One node or separate front, as it is now.
     #[track_caller]
     pub fn node(&self, name: &str) -> NodeStatus {
-        let node = self.nodes().into_iter().find(|node| node.name == name);
+        let find = |nodes: Vec<NodeStatus>| nodes.into_iter().find(|node| node.name == name);
+        let node = find(self.nodes()).or_else(|| find(self.listed("fronts")?));
         node.unwrap_or_else(|| panic!("there is no node {name}"))
     }
 

@@ -247,6 +247,20 @@ fn p1_h_a_node_that_could_not_start_again_is_named() {
 }
 
 #[test]
+fn p1_h_a_front_that_could_not_start_again_is_named() {
+    let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(1).front());
+    let keys = cluster.dir().join("nodes/s3-0/keys.toml");
+    std::fs::rename(&keys, keys.with_extension("old")).unwrap();
+    cluster.wait_status("it is named", |status| {
+        has_problem(status, "s3-0: it could not start") && status["healthy"] == false
+    });
+    cluster.kill("s3-0");
+    cluster.wait_status("its silence is only a warning", |status| {
+        status["warnings"][0]["node"] == "s3-0" && status["healthy"] == true
+    });
+}
+
+#[test]
 fn p1_h_a_node_whose_settings_a_start_would_refuse_is_named() {
     let cluster = Harness::start(Cluster::builder().storage(3).catalog_shards(1));
     let edit = |node: &str, edit: fn(&mut toml::Table)| {

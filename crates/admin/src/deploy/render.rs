@@ -199,6 +199,9 @@ fn mirror_defaults(topology: &Topology, node: &Node) -> Table {
 pub(super) fn roster(topology: &Topology, last: Option<&Roster>) -> Roster {
     let addresses =
         |role| topology.staying(role).map(|n| (n.name.clone(), topology.address(n))).collect();
+    let monitors = |role| {
+        topology.staying(role).map(|n| (n.name.clone(), topology.metrics_address(n))).collect()
+    };
     let storage = topology.of(Role::Storage).map(|node| {
         let domain = topology.domain(node).to_owned();
         (
@@ -223,6 +226,8 @@ pub(super) fn roster(topology: &Topology, last: Option<&Roster>) -> Roster {
             .collect(),
         gateways: addresses(Role::Gateway),
         keepers: addresses(Role::Keeper),
+        fronts: monitors(Role::S3),
+        mirrors: monitors(Role::Mirror),
         storage: storage.collect(),
     };
     roster.revision += u64::from(Some(&roster) != last);
@@ -232,7 +237,7 @@ pub(super) fn roster(topology: &Topology, last: Option<&Roster>) -> Roster {
 /// Every node's metrics, in the form of Prometheus's `file_sd_configs`.
 pub(super) fn scrape_targets(topology: &Topology) -> serde_json::Value {
     let target = |node: &Node| {
-        let address = topology.machine(node).address(node.metrics_port());
+        let address = topology.metrics_address(node);
         serde_json::json!({"targets": [address], "labels": {"node": node.name, "role": node.role}})
     };
     topology.nodes.iter().map(target).collect()

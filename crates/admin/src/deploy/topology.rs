@@ -217,6 +217,11 @@ impl Topology {
         self.machine(node).address(node.port)
     }
 
+    /// Where `node` answers HTTP requests for its metrics and health.
+    pub fn metrics_address(&self, node: &Node) -> String {
+        self.machine(node).address(node.metrics_port())
+    }
+
     /// The nodes that serve S3, each with its URL.
     pub fn s3_endpoints(&self) -> impl Iterator<Item = (&Node, String)> {
         self.nodes.iter().filter_map(|node| {

@@ -264,9 +264,10 @@ fn nodes(overview: &Overview) -> Table {
             .as_ref()
             .map(|disk| [disk.used_bytes, disk.capacity_bytes].map(size))
             .unwrap_or_default();
-        let state = node.problem.as_deref().or(node.state.as_deref()).unwrap_or("up");
+        let state = node.problem.as_deref().or(node.state.as_deref());
+        let state = state.unwrap_or(if node.up { "up" } else { "no answer" });
         row(
-            node.problem.is_some(),
+            node.problem.is_some() || !node.up,
             &[&node.name, &node.role, &node.address, &used, &capacity, &state],
         )
     });

@@ -7,6 +7,7 @@
 
 mod agreement;
 mod capacity;
+mod client_nodes;
 mod machines;
 mod moves;
 mod obstacles;
@@ -79,23 +80,26 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         problems.push("the cluster map cannot be read".to_owned());
     }
     let (map, digests) = (keeper.map(), Status { digests: true, ..Status::default() });
-    let (survey, reaches, (keepers, work), (members, shards, unserved), standings) = tokio::join!(
+    let (survey, reaches, (keepers, work), catalog, standings, (clients, silences)) = tokio::join!(
         Survey::take(&keeper.storage, map.clone(), &digests),
         gateways::ask_all(keeper, &map),
         probe_keepers(keeper, &map),
         probe_shards(keeper),
         Standings::ask(keeper, &map),
+        client_nodes::ask_all(&map),
     );
+    let (members, shards, unserved) = catalog;
     problems.extend(standings.problems().chain(unserved));
     problems.extend(agreement::refused_epochs(keeper, &survey).await);
     problems.extend(shard_problems(&shards, &members).into_iter().chain(standings.silences()));
     let mut warnings = warnings::all(&survey, &members, &keeper.config);
-    warnings.extend(standings.warnings().chain(usage::warnings(&map)));
+    warnings.extend(standings.warnings().chain(usage::warnings(&map)).chain(silences));
     let gateways = map.gateways.iter().zip(reaches);
     let gateways =
         gateways.map(|(it, reach)| gateway_report(it, reach, &survey, &shards, &members));
     let rebuilt = rebuilt_nodes(&survey, &standings);
-    let nodes = check_nodes(gateways.chain(keepers).collect(), members, &survey, &mut problems);
+    let nodes = gateways.chain(clients).chain(keepers).collect();
+    let nodes = check_nodes(nodes, members, &survey, &mut problems);
     // Until the end, the problems are only those that forbid a stop.
     let harmless = take_those_of(&rebuilt, &mut problems);
     problems.extend(broken_links(keeper, &survey, &standings, &shards, &rebuilt).await);

@@ -27,7 +27,7 @@ const RETENTION: Duration = Duration::from_secs(3600);
 #[derive(Clone)]
 pub(super) enum Server {
     Gateway(keelhaul_gateway::Config),
-    Keeper(keelhaul_keeper::Config),
+    Keeper(Box<keelhaul_keeper::Config>),
     Storage(keelhaul_storage::Config, keelhaul_storage::Tuning),
     Catalog(keelhaul_shard::Config),
 }
@@ -73,7 +73,7 @@ impl Server {
                 )
             }),
             Role::S3 | Role::Mirror => unreachable!("a client is no part of the cluster"),
-            Role::Keeper => Self::Keeper(keeper(node, catalog, settings, roster)),
+            Role::Keeper => Self::Keeper(keeper(node, catalog, settings, roster).into()),
             Role::Storage => {
                 let config = keelhaul_storage::Config {
                     catalog,
@@ -125,7 +125,7 @@ impl Server {
             (Self::Keeper(config), _) => {
                 let node = start_node(&config.node, Role::Keeper).await?;
                 let catalog = connect(&config.catalog, &node);
-                keelhaul_keeper::run(config, node, catalog, stop).await?;
+                keelhaul_keeper::run(*config, node, catalog, stop).await?;
             }
             (Self::Storage(config, tuning), Some(Disk::Storage(disk))) => {
                 let node = start_node(&config.node, Role::Storage).await?;

@@ -41,6 +41,8 @@ impl World {
             catalog_names: Default::default(),
             gateways: Default::default(),
             keepers: Default::default(),
+            fronts: Default::default(),
+            mirrors: Default::default(),
             storage: Default::default(),
         };
         let (roster, machines, last_number) = (roster.into(), RefCell::default(), Cell::new(1));
