@@ -81,6 +81,17 @@ class Following(PrefixCase):
                     self.assertRaises(ConnectionResetError, follower.read)
         self.assertEqual(self.names(), ["saved"])
 
+    def test_o_166_the_follower_of_an_empty_put_gets_the_empty_object(self):
+        writer = self.start(self.writing + "empty", "PUT", "Transfer-Encoding: chunked\r\n")
+        follower = self.ask("empty")
+        # Time for the two to meet, if the put has begun.
+        self.begin_put("later", b"x")
+        self.ask("later").begin()
+        writer.sendall(chunk(b""))
+        follower.begin()
+        self.assertEqual((follower.status, follower.read()), (200, b""))
+        self.assert_holds("empty", b"")
+
     def test_a_revoked_url_neither_feeds_followers_nor_follows(self):
         for name in ["writing", "reading"]:
             with self.subTest(name):

@@ -25,7 +25,8 @@ pub(crate) fn date_ms(gateway: &Gateway) -> u64 {
     gateway.maps.borrow().date_ms(wall_ms(gateway))
 }
 
-fn wall_ms(gateway: &Gateway) -> u64 {
+/// Its own clock's time, or the storage nodes' if that is well ahead.
+pub(crate) fn wall_ms(gateway: &Gateway) -> u64 {
     now_ms().max(least_ms(gateway))
 }
 

@@ -305,6 +305,32 @@ impl Body {
         self.size.is_some()
     }
 
+    /// Waits for its first byte, or for its end.
+    pub(crate) async fn has_bytes(&mut self) -> bool {
+        self.read_on().await;
+        !self.current.is_empty()
+    }
+
+    /// Waits until there are bytes to take, or the body has ended.
+    async fn read_on(&mut self) {
+        while self.current.is_empty() && self.end.is_none() {
+            // An empty slice would keep the connection from using its buffer again.
+            self.current = Bytes::new();
+            self.md5.room().await;
+            match self.pieces.next().await {
+                Some(Ok(piece)) => {
+                    self.digest(&piece);
+                    self.current = piece;
+                }
+                Some(Err(error)) => self.end = Some(Err(error)),
+                None => {
+                    self.md5.settle().await;
+                    self.end = Some(self.verify());
+                }
+            }
+        }
+    }
+
     pub(crate) fn is_held_back(&self) -> bool {
         self.is_whole() && !self.held_back.is_empty() && self.held_back.contains(&self.etag())
     }
@@ -337,22 +363,7 @@ impl Source for &mut Body {
     }
 
     async fn ready(&mut self, _offset: u64) -> io::Result<u64> {
-        while self.current.is_empty() && self.end.is_none() {
-            // An empty slice would keep the connection from using its buffer again.
-            self.current = Bytes::new();
-            self.md5.room().await;
-            match self.pieces.next().await {
-                Some(Ok(piece)) => {
-                    self.digest(&piece);
-                    self.current = piece;
-                }
-                Some(Err(error)) => self.end = Some(Err(error)),
-                None => {
-                    self.md5.settle().await;
-                    self.end = Some(self.verify());
-                }
-            }
-        }
+        self.read_on().await;
         if let (Some(Ok(())), Some(url)) = (&self.end, &self.url) {
             (self.end, self.url) = (Some(Box::pin(url.check_in_force()).await), None);
         }

@@ -1,7 +1,7 @@
 //! Wall clocks that are wrong by hours, against the waits that must not be shortened.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -11,6 +11,7 @@ use keelhaul_client::{
 };
 use keelhaul_lab::{Lab, TIMEOUT, wait_until};
 use keelhaul_model::now_ms;
+use serde_json::Value;
 
 use crate::cases::User;
 use crate::trial::{BUCKET, small};
@@ -247,5 +248,30 @@ fn o_2_a_gateway_whose_clock_is_behind_gives_no_old_dates() {
         lab.start_node("gateway-0");
         let user = User::of(lab);
         wait_until("its dates are right", || key_lead_ms(&user).abs() < 60_000);
+    });
+}
+
+#[test]
+fn o_184_a_gateway_that_returns_with_a_slow_clock_does_not_cut_a_gap_short() {
+    Lab::run(small(1), |lab| {
+        let bucket = format!("kh://{BUCKET}");
+        lab.run(&["mb", &bucket]);
+        lab.run(&["mb", "kh://audit"]);
+        lab.run(&["bucket", "set", &bucket, "--log-to", "kh://audit/logs"]);
+        wait_until("it has a batch", || !lab.run(&["ls", "-r", "kh://audit"]).is_empty());
+        lab.kill("gateway-0");
+        let crashed = SystemTime::now();
+        // A gateway lets its clock be a second behind the storage nodes'.
+        wait_until("the gap is longer", || crashed.elapsed().is_ok_and(|it| it.as_secs() >= 2));
+        lab.skew_clock("gateway-0", -240_000);
+        lab.start_node("gateway-0");
+
+        let end_of_gap = || {
+            let log = lab.run(&["log", &bucket, "--json"]);
+            let mut lines = log.lines().map(|it| serde_json::from_str::<Value>(it).unwrap());
+            let gap = lines.rfind(|it| it["result"] == "missing")?;
+            humantime::parse_rfc3339(gap["until"].as_str()?).ok()
+        };
+        wait_until("the gap covers the outage", || end_of_gap() > Some(crashed));
     });
 }

@@ -50,7 +50,7 @@ impl AccessLogs {
     }
 
     /// Logs as `map` says from now on, and returns the logs that are new.
-    pub(super) fn adopt(&self, map: &ClusterMap, budget: &Budget) -> Vec<Arc<Log>> {
+    pub(super) fn adopt(&self, map: &ClusterMap, budget: &Budget, now_ms: u64) -> Vec<Arc<Log>> {
         let (mut next, mut new) = (InForce { epoch: map.epoch, ..InForce::default() }, Vec::new());
         for rule in &map.policy.access_logs {
             let kept = self.of(&rule.tenant, &rule.bucket).filter(|log| log.rule == *rule);
@@ -62,10 +62,9 @@ impl AccessLogs {
             });
             next.logs.entry(rule.tenant.clone()).or_default().insert(rule.bucket.clone(), log);
         }
-        let ended_ms = keelhaul_model::now_ms();
         for log in self.in_force.send_replace(next).logs.values().flat_map(BTreeMap::values) {
             if !map.policy.access_logs.contains(&log.rule) {
-                log.ended_ms.get_or_init(|| ended_ms);
+                log.ended_ms.get_or_init(|| now_ms);
             }
         }
         new

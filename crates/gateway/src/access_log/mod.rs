@@ -14,11 +14,11 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use keelhaul_model::now_ms;
 use tokio::time::timeout;
 
 pub(crate) use self::in_force::AccessLogs;
 pub(crate) use self::record::Entry;
+use crate::clock;
 use crate::revoking::PATIENCE;
 use crate::state::Gateway;
 
@@ -36,17 +36,18 @@ pub(crate) async fn catch_up(gateway: &Gateway) -> Result<(), keelhaul_model::Er
 pub(crate) async fn keep_during(gateway: &Gateway, serving: impl Future) {
     let (mut maps, budget) = (gateway.maps.clone(), gateway.node.budget());
     let (mut savers, mut serving) = (FuturesUnordered::new(), pin!(serving));
-    let first = maps.borrow_and_update().clone();
-    for log in gateway.logs.adopt(&first, budget) {
-        savers.push(saving::run(gateway, log, now_ms()));
+    // Not by a clock that is slow, or this chain could seem to end the gap of an earlier crash.
+    let (first, now_ms) = (maps.borrow_and_update().clone(), clock::wall_ms(gateway));
+    for log in gateway.logs.adopt(&first, budget, now_ms) {
+        savers.push(saving::run(gateway, log, now_ms));
     }
     loop {
         tokio::select! {
             _ = &mut serving => break,
             Some(()) = savers.next() => {}
             Ok(()) = maps.changed() => {
-                let (map, now_ms) = (maps.borrow_and_update().clone(), now_ms());
-                for log in gateway.logs.adopt(&map, budget) {
+                let (map, now_ms) = (maps.borrow_and_update().clone(), clock::wall_ms(gateway));
+                for log in gateway.logs.adopt(&map, budget, now_ms) {
                     // Nothing is promised of the time in which the change is still being made.
                     let set_ms = log.to.since_ms;
                     let is_prompt = now_ms.abs_diff(set_ms) < PATIENCE.as_millis() as u64;

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use heck::ToSnakeCase;
 use keelhaul_model::log_batch::timestamp;
-use keelhaul_model::now_ms;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Deleted, Via, Written};
 use prost::Message;
@@ -15,6 +14,7 @@ use serde::{Serialize, Serializer};
 
 use super::buffer::Log;
 use crate::call::Answer;
+use crate::clock;
 use crate::metrics::Activity;
 use crate::session::Session;
 use crate::state::Gateway;
@@ -140,7 +140,7 @@ impl Drop for Entry {
         for line in self.lines.iter().flatten() {
             let read = activity.version_read().filter(|_| line.operation != "copy");
             let record = Record {
-                time: now_ms().saturating_sub(duration_ms),
+                time: clock::wall_ms(&self.gateway).saturating_sub(duration_ms),
                 subject: &claims.subject,
                 operation: line.operation,
                 bucket: &line.log.rule.bucket,

@@ -9,7 +9,7 @@ use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::UploadId;
 use keelhaul_model::log_batch::{HEARTBEAT, LogBatch, timestamp};
 use keelhaul_model::object::{IdempotencyKey, Metadata};
-use keelhaul_model::{Error, ErrorKind, Priority, now_ms};
+use keelhaul_model::{Error, ErrorKind, Priority};
 use keelhaul_mux::{Account, Block};
 use keelhaul_queue::{RequestContext, Tenant};
 use serde_json::json;
@@ -39,8 +39,10 @@ pub(super) async fn run(gateway: &Gateway, log: Arc<Log>, mut from_ms: u64) {
         let is_due = ended_ms.is_some() || saved_at.is_none_or(|it| it.elapsed() >= HEARTBEAT);
         if !records.is_empty() || is_last || is_due && chain_end_ms.is_none() {
             // Names stay distinct, and in order, though the clock steps back.
-            let mut until_ms =
-                ended_ms.filter(|_| chain_end_ms.is_none()).unwrap_or_else(now_ms).max(from_ms + 1);
+            let mut until_ms = ended_ms
+                .filter(|_| chain_end_ms.is_none())
+                .unwrap_or_else(|| clock::wall_ms(gateway))
+                .max(from_ms + 1);
             let is_last = is_last && (chain_end_ms.is_none() || records.is_empty());
             if let Some(end_ms) = chain_end_ms {
                 (from_ms, until_ms) =

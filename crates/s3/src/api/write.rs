@@ -55,7 +55,9 @@ pub(super) async fn put_object(
         overwrite.is_never_refused = condition.is_some() || caller.attempt.may_be_repeat;
         overwrite
     });
-    let live = body.url.as_ref().is_some_and(|url| url.delivery().is_live(&name));
+    // An empty body is saved by other puts than this one, whose followers would be told that it had failed.
+    let live = body.url.as_ref().is_some_and(|url| url.delivery().is_live(&name))
+        && (body.has_size() || body.has_bytes().await);
     let options = PutOptions {
         key,
         condition,
@@ -149,8 +151,7 @@ async fn save_empty(
             continue;
         }
         let key = if step == 0 { caller.attempt.key() } else { caller.attempt.key_for(step) };
-        let options =
-            PutOptions { key, condition: Some(condition), live: false, ..options.clone() };
+        let options = PutOptions { key, condition: Some(condition), ..options.clone() };
         let has_failed =
             |error: &_| cause_of(error).is_some_and(|it| it.kind() == ErrorKind::ConditionFailed);
         match save(caller, at, (body, turn), options).await {
