@@ -819,6 +819,7 @@
 - [The audits of the promises, up to `ef32bf44`](runs/audits.md).
 - [Benchmarks of the catalog](runs/catalog.md).
 - [Benchmarks of erasure coding](runs/coding.md).
+- [What the archive and the mended bugs cost](runs/cost-of-the-archive.md).
 - [Failover, the mirror, undo and links: the last runs, and the earlier ones](runs/failover-mirror-undo-and-links.md).
 - [Benchmarks of the first version, beside Ceph and SeaweedFS](runs/first-version.md).
 - [The clients of `ef32bf44` and `195dfb0a` against a later server](runs/older-clients.md).
