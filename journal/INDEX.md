@@ -95,6 +95,7 @@
 - [A generation number keeps a deleted bucket's uploads out of its successor](bucket-generations.md). Keeping the id had kept the old uploads too.
 - [A bucket that is made again keeps its id](bucket-ids.md). A write that is resent after the delete is still recognised.
 - [Any writer finishes the delete of a bucket](deleting-a-bucket.md). It then needs no lock and no timeout.
+- [A gateway reads a watched log once, for all its watchers](feed-tails.md). Idle watchers share one read, and a busy log is read five times a second.
 - [A bucket's feed is one log in each range of the catalog](feed.md). A write commits its entry on its own shard, and a split copies the log whole.
 - [Versions of one name share a layout, which one record counts](kept-versions.md). A delete or an overwrite can be undone, and no bytes move.
 - [Followers meet their writer in the storage nodes](live-uploads.md). Gateways then need no links to one another, and a flush costs no commit.

@@ -92,8 +92,8 @@ CRC of each key that it applies, and that has not been measured apart.
 
 - A watch reads every range, so one shard that is down stops the whole feed, as it stops a list. A
   cursor grows by 7 to 16 characters for each range, and has room for 380 ranges at least.
-- Every change to a bucket wakes all its watchers, whatever their prefixes. Their tenant pays for
-  those reads in the gateway's fair queues.
+- Every change to a bucket woke all its watchers, whatever their prefixes, until they came to
+  [share one reader](feed-tails.md).
 - A move copies a feed row by row, and not as files. The time that this takes for a long feed has
   not been measured.
 - A cursor's numbers show how many changes the whole bucket has had, even to a token for one prefix.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use super::buckets::{Buckets, Cache};
+use super::feed::tail::Tails;
 use super::router::Router;
 
 /// A process's handle on the catalog. Clones share connections and caches.
@@ -10,6 +11,7 @@ use super::router::Router;
 pub struct Catalog {
     pub(super) router: Router,
     pub(super) buckets: Arc<Cache>,
+    pub(super) tails: Arc<Tails>,
 }
 
 impl Catalog {

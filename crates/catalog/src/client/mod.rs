@@ -75,7 +75,11 @@ impl Catalog {
 
     /// A catalog on any set of shards.
     pub fn new(cluster: Arc<dyn transport::ShardSet>, options: Options) -> Self {
-        Self { router: Router::new(cluster, options), buckets: Arc::default() }
+        Self {
+            router: Router::new(cluster, options),
+            buckets: Arc::default(),
+            tails: Arc::default(),
+        }
     }
 
     /// Seeks the root shard at `endpoints`, in place of those that it was given. A process that has missed

@@ -305,7 +305,7 @@ async fn o_100_waiters_follow_their_range_to_another_shard() {
     let waiters = park(&gateway, &names).await;
     let mut reader = gateway.feeds().open(BUCKET, String::new(), None).await.unwrap();
     reader.read(FeedReader::PAGE_BYTES).await.unwrap();
-    reader.changed().await.unwrap();
+    assert_eq!(reader.changed().now_or_never(), None);
     // The source keeps its stale copy, and nothing is written to that.
     begin(&keeper, 2).await;
     advance_to(&keeper, Step::Published).await;
@@ -317,6 +317,59 @@ async fn o_100_waiters_follow_their_range_to_another_shard() {
         timeout(TIMEOUT, reader.changed()).await.unwrap().unwrap();
         seen += reader.read(FeedReader::PAGE_BYTES).await.unwrap().changes.len();
     }
+}
+
+/// Half of the prefixes are folders. The others share one with every name that is written.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_104_idle_watchers_share_one_reader_and_each_gets_its_own_change() {
+    const WATCHERS: usize = 200;
+    let world = with_feed(World::empty().shards).await;
+    let (gateway, writer) = (world.gateway_that_never_polls(), world.gateway());
+    let prefixes = Vec::from_iter((0..WATCHERS).map(|n| format!("in/{n}{}", ["/", "-"][n % 2])));
+    let mut readers = Vec::new();
+    for prefix in &prefixes {
+        let mut reader = gateway.feeds().open(BUCKET, prefix.clone(), None).await.unwrap();
+        reader.read(FeedReader::PAGE_BYTES).await.unwrap();
+        readers.push(reader);
+    }
+    gateway.tap.counts();
+    let watch = async |mut reader: FeedReader| loop {
+        reader.changed().await.unwrap();
+        let page = reader.read(FeedReader::PAGE_BYTES).await.unwrap();
+        if !page.changes.is_empty() {
+            return page;
+        }
+    };
+    let write = async {
+        for number in 0..100 {
+            writer.put(&format!("in/other-{number}"), new_key(), "bytes").await.unwrap();
+        }
+        for prefix in &prefixes {
+            writer.put(&format!("{prefix}own"), new_key(), "bytes").await.unwrap();
+        }
+    };
+    let (pages, ()) = tokio::join!(join_all(readers.into_iter().map(watch)), write);
+
+    // If each watcher read for itself, the other names alone would make so many.
+    let rows = gateway.tap.counts().rows;
+    assert!(rows < 100 * WATCHERS, "{rows}");
+    for (prefix, page) in prefixes.iter().zip(pages) {
+        assert_eq!(Vec::from_iter(by_name(&page.changes).into_keys()), [format!("{prefix}own")]);
+        let rest = drain(&writer, &mut From::Cursor(page.cursor)).await.unwrap();
+        assert!(rest.iter().all(|change| !change.name.starts_with(prefix)));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_106_a_watcher_that_waits_is_woken_when_its_bucket_is_deleted() {
+    let world = with_feed(World::empty().shards).await;
+    let gateway = world.gateway();
+    let mut reader = gateway.feeds().open(BUCKET, "in/".into(), None).await.unwrap();
+    reader.read(FeedReader::PAGE_BYTES).await.unwrap();
+    assert_eq!(reader.changed().now_or_never(), None);
+    world.gateway().buckets().delete(BUCKET, new_key()).await.unwrap();
+    timeout(TIMEOUT, reader.changed()).await.unwrap().unwrap();
+    assert_eq!(reader.read(FeedReader::PAGE_BYTES).await, Err(Error::BucketNotFound));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -260,6 +260,28 @@ pub fn parse_feed_entry(suffix: &[u8]) -> Option<(BucketId, u64)> {
     Some((BucketId(u64::from_be_bytes(*bucket_id)), u64::from_be_bytes(number)))
 }
 
+/// How many of a name's first folders a write of it is reported for.
+const REPORTED_FOLDERS: usize = 8;
+
+/// No record has this key. A shard reports it at each write of an object in the deepest folder that holds
+/// all the names which begin with `prefix`, if there is such a folder.
+pub fn folder_of(bucket_id: BucketId, prefix: &str) -> Option<Bytes> {
+    folders_of(&Space::Object.key(&name_prefix(0, bucket_id, prefix.as_bytes()))).pop()
+}
+
+/// The keys of the [folders](folder_of) that are reported at a write of `key`.
+pub fn folders_of(key: &[u8]) -> Vec<Bytes> {
+    let folder = |position: &[u8]| {
+        let bucket_id = bucket_id_at(position)?.0.to_be_bytes();
+        let name = Some(&position[NAME_OFFSET..]).filter(|name| name.contains(&b'/'))?;
+        Some(Bytes::from([&b"/"[..], &bucket_id, name].concat()))
+    };
+    let whole = key.strip_prefix(&[Space::Object as u8]).and_then(folder).unwrap_or_default();
+    let ends = (NAME_OFFSET..whole.len()).filter(|&at| whole[at] == b'/');
+    let folders = ends.take(REPORTED_FOLDERS).map(|at| whole.slice(..=at));
+    Vec::from_iter(folders)
+}
+
 /// The keys of the move that has this epoch.
 #[derive(Clone, Copy)]
 pub struct MoveKeys(pub Epoch);
@@ -521,6 +543,19 @@ mod tests {
 
             let owner = owner_at(&at_a.receipt(&[0, 1, 2])[1..]).unwrap();
             prop_assert_eq!(owner, Owner { bucket_id: BucketId(255), name: a });
+        }
+    }
+
+    #[test]
+    fn a_write_is_reported_for_the_folder_of_every_prefix_that_it_has() {
+        let name = "a/\0/c/d/e/f/g/h/i/j/k";
+        let reported = folders_of(&NamePosition::new(16, BucketId(7), name).object());
+        for end in 2..=name.len() {
+            assert!(reported.contains(&folder_of(BucketId(7), &name[..end]).unwrap()), "{end}");
+        }
+        assert_eq!(folder_of(BucketId(7), "a"), None);
+        for (bucket, prefix) in [(8, "a/"), (7, "b/"), (7, "a/b/")] {
+            assert!(!reported.contains(&folder_of(BucketId(bucket), prefix).unwrap()));
         }
     }
 

@@ -548,10 +548,11 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             }
         }
         applied.member_term = self.consensus.term();
-        self.written_keys.extend(effects.iter().filter_map(|effect| match effect {
-            Effect::Put(key, _) | Effect::Delete(key) => Some(KeyHash::of(key)),
-            Effect::DeleteSpan(..) | Effect::Ingest(_) => None,
-        }));
+        for effect in &effects {
+            if let Effect::Put(key, _) | Effect::Delete(key) = effect {
+                self.written_keys.extend(KeyHash::reported_at(key));
+            }
+        }
         self.store.apply(effects, applied)?;
         self.consensus.raft.applied(applied.position.index);
         if let Some(trim) = trim {

@@ -6,9 +6,10 @@
 //! in one log, in order, under the numbers that it was given. `journal/feed.md` has the alternatives.
 
 mod cursor;
+mod log;
+pub(crate) mod tail;
 mod trim;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,14 +21,14 @@ use keelhaul_model::object::{Change, ChangePage};
 use tokio::time::{Instant, sleep_until};
 
 use self::cursor::{Cursor, Scope, entry_id, range_id};
+use self::log::{Fetched, Place};
+use self::tail::{Seat, Terms};
 use super::buckets::Known;
-use super::router::Destination;
-use crate::format::keys::{self, NamePosition};
-use crate::format::records::{BucketState, FeedEntry};
+use crate::format::keys::NamePosition;
+use crate::format::records::FeedEntry;
 use crate::map::routes::Range;
 use crate::shard::retry::Retry;
-use crate::transport::{Query, Span};
-use crate::{BucketName, Catalog, Error, Result, Waiter, format};
+use crate::{BucketName, Catalog, Error, Result};
 
 /// How many entries are read for one page, from all ranges together.
 const PAGE_ENTRIES: usize = 512;
@@ -77,7 +78,7 @@ impl Feeds<'_> {
         };
         reader.follow_map(retry).await?;
         if !is_at_start && !matches!(from, Some(From::Cursor(_))) {
-            for Fetched { index, state, .. } in reader.fetch(0, 0, retry).await? {
+            for (index, Fetched { state, .. }) in reader.fetch(0, 0, retry).await? {
                 reader.cursor.numbers[index] = state.feed_end;
             }
         }
@@ -112,27 +113,22 @@ struct Log {
     may_have_more: bool,
     /// Its shard could not be reached, and is next tried then.
     left_out_until: Option<Instant>,
-    waiter: Waiter,
+    /// As of the last read.
+    terms: Option<Terms>,
+    /// From when the reader waits for it, until it next reads it.
+    seat: Option<Seat>,
 }
 
 /// How one read of a log ended.
 enum Read {
     Fetched(Fetched),
-    LeftOut(usize),
+    LeftOut,
     /// Its range has been moved or split.
     Moved,
 }
 
-/// What one read of a log found.
-struct Fetched {
-    /// Into [`FeedReader::logs`].
-    index: usize,
-    state: BucketState,
-    /// The id of the entry before the cursor, if that is still kept.
-    passed: Option<u32>,
-    /// From the cursor on.
-    entries: VecDeque<FeedEntry>,
-}
+/// What was read of some logs, each with its index in [`FeedReader::logs`].
+type Reads = Vec<(usize, Fetched)>;
 
 impl FeedReader {
     /// The size of a full page. Larger pages take fewer reads, and hold more for a stalled reader.
@@ -143,25 +139,31 @@ impl FeedReader {
 
     /// What it holds while it waits.
     pub fn waiting_bytes(&self) -> u64 {
-        self.logs.len() as u64 * (Waiter::BYTES + size_of::<Log>() as u64)
+        self.logs.len() as u64 * (Seat::BYTES + (size_of::<Log>() + 2 * self.prefix.len()) as u64)
     }
 
     /// The next changes, which may be none, in a page that takes at most `max_bytes` when encoded.
     pub async fn read(&mut self, max_bytes: usize) -> Result<ChangePage> {
         assert!(max_bytes >= LAST_CHANGE_BYTES, "a page has room for any one change");
+        for (index, log) in self.logs.iter_mut().enumerate() {
+            if let Some((Place { number, passed }, is_woken)) = log.seat.as_ref().map(Seat::place) {
+                (self.cursor.numbers[index], self.cursor.passed[index]) = (number, passed);
+                log.may_have_more |= is_woken;
+            }
+        }
         let mut fetched = self.fetch_page(max_bytes).await?;
 
         // Only each log's own order is promised. Merging by date makes the rest look natural.
-        let date = |it: &Fetched| Some(it.entries.front()?.modified_ms);
+        let date = |(_, it): &(_, Fetched)| Some(it.entries.front()?.modified_ms);
         let (mut changes, mut bytes) = (Vec::new(), 0);
         while bytes + LAST_CHANGE_BYTES <= max_bytes
-            && let Some(log) =
+            && let Some(&mut (index, ref mut log)) =
                 fetched.iter_mut().filter(|it| date(it).is_some()).min_by_key(|it| date(it))
             && let Some(entry) = log.entries.pop_front()
         {
-            self.cursor.numbers[log.index] += 1;
-            self.cursor.passed[log.index] = entry_id(&entry);
-            if self.selects(&entry.name, &self.logs[log.index].range) {
+            self.cursor.numbers[index] += 1;
+            self.cursor.passed[index] = entry_id(&entry);
+            if self.selects(&entry.name, &self.logs[index].range) {
                 let FeedEntry { name, kind, version, size, modified_ms, .. } = entry;
                 let cursor = self.cursor_text()?;
                 let change = Change { name, kind, version: version.0, size, modified_ms, cursor };
@@ -169,7 +171,7 @@ impl FeedReader {
                 changes.push(change);
             }
         }
-        for Fetched { index, state, .. } in fetched {
+        for (index, Fetched { state, .. }) in fetched {
             self.logs[index].may_have_more = self.cursor.numbers[index] < state.feed_end;
         }
         let more = self.logs.iter().any(|log| log.may_have_more);
@@ -178,14 +180,14 @@ impl FeedReader {
     }
 
     /// The entries that follow the cursor, unless the logs have not kept them or have another past.
-    async fn fetch_page(&mut self, max_bytes: usize) -> Result<Vec<Fetched>> {
+    async fn fetch_page(&mut self, max_bytes: usize) -> Result<Reads> {
         let retry = &mut self.catalog.router.retry();
         loop {
             let (fetched, mut is_kept) = (self.fetch(PAGE_ENTRIES, max_bytes, retry).await?, true);
-            for Fetched { index, state, passed, .. } in &fetched {
+            for (index, read @ Fetched { state, passed, .. }) in &fetched {
                 let (number, own) =
                     (&mut self.cursor.numbers[*index], &mut self.cursor.passed[*index]);
-                if *number > state.feed_end || *own != 0 && passed.is_some_and(|it| it != *own) {
+                if read.went_back(Place { number: *number, passed: *own }) {
                     return Err(Error::FeedWentBack);
                 } else if *number >= state.feed_start {
                     *own = passed.unwrap_or(*own);
@@ -204,10 +206,23 @@ impl FeedReader {
 
     /// Returns when there may be more to read. It is safe to cancel.
     pub async fn changed(&mut self) -> Result<()> {
+        self.take_seats();
         if !self.logs.iter().any(|log| log.may_have_more) {
             select_all(self.logs.iter_mut().map(|log| Box::pin(log.changed()))).await.0?;
         }
         self.logs.iter_mut().filter_map(|log| log.changed().now_or_never()).collect()
+    }
+
+    fn take_seats(&mut self) {
+        let Self { catalog: Catalog { router, tails, .. }, bucket, prefix, cursor, logs, .. } =
+            self;
+        for (index, log) in logs.iter_mut().enumerate() {
+            let waits = !log.may_have_more && log.left_out_until.is_none() && log.seat.is_none();
+            if let Some(terms) = log.terms.filter(|_| waits) {
+                let place = Place { number: cursor.numbers[index], passed: cursor.passed[index] };
+                log.seat = Some(tails.seat(router, (&log.range, bucket), prefix, place, terms));
+            }
+        }
     }
 
     fn selects(&self, name: &str, range: &Range) -> bool {
@@ -235,7 +250,8 @@ impl FeedReader {
                     range,
                     may_have_more: true,
                     left_out_until: None,
-                    waiter: Waiter::default(),
+                    terms: None,
+                    seat: None,
                 };
                 (self.cursor, self.logs) = (cursor, ranges.into_iter().map(log).collect());
                 return Ok(());
@@ -246,99 +262,62 @@ impl FeedReader {
     }
 
     /// Reads about `entries` in all, or fewer that take `bytes`, from the logs that may have more.
-    async fn fetch(
-        &mut self,
-        entries: usize,
-        bytes: usize,
-        retry: &mut Retry,
-    ) -> Result<Vec<Fetched>> {
+    async fn fetch(&mut self, entries: usize, bytes: usize, retry: &mut Retry) -> Result<Reads> {
         let reads = loop {
             let due =
                 Vec::from_iter((0..self.logs.len()).filter(|&it| self.logs[it].may_have_more));
             let limits = [entries, bytes].map(|it| it.div_ceil(due.len().max(1)) as u32);
-            let read = async |index| {
-                let read = self.fetch_log(index, limits, Retry::new(retry.attempt()));
-                let shard = &self.logs[index].range.shard;
-                match shard.unless_unreached(self.may_leave_out, read).await? {
-                    Some(fetched) => Result::<_>::Ok(fetched.map_or(Read::Moved, Read::Fetched)),
-                    None => Ok(Read::LeftOut(index)),
+            let seats = Vec::from_iter(due.iter().map(|&it| self.logs[it].seat.take()));
+            let read = async |(index, seat): (usize, Option<Seat>)| {
+                let (range, number) = (&self.logs[index].range, self.cursor.numbers[index]);
+                if let Some(fetched) = seat.and_then(|it| it.leave(number, limits[0])) {
+                    return Result::<_>::Ok((index, Read::Fetched(fetched)));
                 }
+                let (router, retry) = (&self.catalog.router, Retry::new(retry.attempt()));
+                let read = log::fetch(router, (range, &self.bucket), number, limits, retry);
+                let read = range.shard.unless_unreached(self.may_leave_out, read).await?;
+                Ok((index, read.map_or(Read::LeftOut, |it| it.map_or(Read::Moved, Read::Fetched))))
             };
-            let reads = try_join_all(due.into_iter().map(read)).await?;
-            if !reads.iter().any(|it| matches!(it, Read::Moved)) {
+            let reads = try_join_all(due.into_iter().zip(seats).map(read)).await?;
+            if !reads.iter().any(|(_, it)| matches!(it, Read::Moved)) {
                 break reads;
             }
             self.follow_map(retry).await?;
         };
         let mut fetched = Vec::new();
-        for read in reads {
-            match read {
-                Read::Fetched(found) => fetched.push(found),
-                Read::LeftOut(index) => {
-                    let (log, until) = (&mut self.logs[index], Instant::now() + LEFT_OUT_FOR);
-                    (log.may_have_more, log.left_out_until) = (false, Some(until));
-                }
-                Read::Moved => {}
+        for (index, read) in reads {
+            let log = &mut self.logs[index];
+            if let Read::Fetched(found) = read {
+                (log.left_out_until, log.terms) = (None, Some(Terms::from(&found.state)));
+                fetched.push((index, found));
+            } else {
+                let until = Instant::now() + LEFT_OUT_FOR;
+                (log.may_have_more, log.left_out_until) = (false, Some(until));
             }
         }
-        for Fetched { index, .. } in &fetched {
-            let Log { range, waiter, left_out_until, .. } = &mut self.logs[*index];
-            *left_out_until = None;
-            waiter.follow(range, keys::bucket_state(&range.start, self.bucket.id));
-        }
 
-        let mut has_feed = fetched.iter().all(|it| it.state.has_feed || it.state.is_closed());
+        let mut has_feed = fetched.iter().all(|(_, it)| it.state.has_feed || it.state.is_closed());
         // The deletes that emptied a bucket are delivered before the news that it is gone.
-        if fetched.iter().any(|it| it.state.is_closed())
-            && fetched.iter().all(|it| it.entries.is_empty())
+        if fetched.iter().any(|(_, it)| it.state.is_closed())
+            && fetched.iter().all(|(_, it)| it.entries.is_empty())
         {
             has_feed &= self.catalog.buckets().current_record(&self.bucket, retry).await?.has_feed;
         }
         if has_feed { Ok(fetched) } else { Err(Error::NoFeed) }
-    }
-
-    /// `None` if the log's range has been moved or split.
-    async fn fetch_log(
-        &self,
-        index: usize,
-        [limit, max_bytes]: [u32; 2],
-        mut retry: Retry,
-    ) -> Result<Option<Fetched>> {
-        let (known, id) = (&self.logs[index].range, self.bucket.id);
-        let number = self.cursor.numbers[index];
-        let query = |Range { start, .. }: &Range| Query {
-            incidental: 0,
-            keys: vec![
-                keys::bucket_state(start, id),
-                keys::feed_entry(start, id, number.wrapping_sub(1)),
-            ],
-            span: (limit > 0).then(|| Span {
-                start: keys::feed_entry(start, id, number),
-                end: keys::feed_entry(start, id, u64::MAX),
-                limit: Some(limit),
-                max_bytes: Some(max_bytes),
-            }),
-        };
-        let (range, guard, answer) =
-            self.catalog.router.read(Destination::At(&known.start), &mut retry, query).await?;
-        if range.epoch != known.epoch {
-            return Ok(None);
-        }
-        let state = BucketState::decode_or_new(&answer.values[0], &guard, self.bucket.has_feed)?;
-        let entries = answer.rows.iter().map(|(_, value)| format::decode(value));
-        let passed = format::decode_value(&answer.values[1])?.as_ref().map(entry_id);
-        Ok(Some(Fetched { index, state, passed, entries: entries.collect::<Result<_>>()? }))
     }
 }
 
 impl Log {
     async fn changed(&mut self) -> Result<()> {
         if !self.may_have_more {
-            match self.left_out_until {
-                Some(time) => sleep_until(time).await,
-                None => self.waiter.changed().await?,
+            let mut woken = Ok(());
+            if let Some(time) = self.left_out_until {
+                sleep_until(time).await;
+            } else if let Some(seat) = &mut self.seat {
+                woken = seat.woken().await;
             }
             self.may_have_more = true;
+            woken?;
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ use keelhaul_mux::{
 };
 use prost::Message;
 
+use crate::format::keys::folders_of;
 use crate::timers::{SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Fault;
 
@@ -140,6 +141,12 @@ impl KeyHash {
         let mut sum = BodySum::default();
         sum.update(key);
         Self(sum.checksum)
+    }
+
+    /// What a write of `key` is reported as: itself, and the folders of an object.
+    pub fn reported_at(key: &[u8]) -> impl Iterator<Item = Self> + use<> {
+        std::iter::once(Self::of(key))
+            .chain(folders_of(key).into_iter().map(|folder| Self::of(&folder)))
     }
 }
 
