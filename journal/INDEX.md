@@ -833,9 +833,11 @@
 ### Testing and measuring
 
 - [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
+- [The first trial of the archive by someone who did not write it](runs/first-trial-of-the-archive.md). An archive that nobody checks must distrust every disk that may be old.
 - [The fourth fixes of 195dfb0a: what they cost, and what is not yet shown](runs/fourth-fixes-of-195dfb0a.md).
 - [The mutants of the proof, on `82ad3e2c` and after the leap](runs/mutants-of-the-proof.md).
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
+- [A second reading of the tests that changed after `5bd4df9f`](runs/second-reading-after-5bd4df9f.md). Which changed tests asked for less, and what was restored.
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
 - [The archive meets every suite](runs/the-archive-meets-every-suite.md). Run every suite before a change of format lands, not after.
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).

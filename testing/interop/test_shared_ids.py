@@ -6,7 +6,7 @@ import urllib.parse
 import zlib
 from concurrent.futures import ThreadPoolExecutor
 
-from .harness import TIMEOUT_S, RawCase, exchange, fetch
+from .harness import MIB, TIMEOUT_S, RawCase, exchange, fetch, noise
 
 PUT = "PUT", "/a", b"first", {}
 
@@ -189,6 +189,23 @@ class SharedIds(RawCase):
             self.s3.delete_bucket(Bucket=self.bucket)
             self.succeeds(sent)
             self.assertEqual(self.signed("HEAD", "")[0], 404)
+
+    def test_p1_a_copy_is_not_given_the_result_of_another_that_read_an_older_source(self):
+        self.put("source", noise(48 * MIB))
+        with ThreadPoolExecutor(1) as threads:
+            for turn in range(6):
+                self.s3.copy_object(**self.at("tmp"), CopySource=self.at("source"))
+                copy = "PUT", f"/out{turn}", b"", {"x-amz-copy-source": f"{self.bucket}/tmp"}
+                begun = self.s3.create_multipart_upload(**self.at("tmp"))
+                upload = self.at("tmp") | {"UploadId": begun["UploadId"]}
+                etag = self.s3.upload_part(**upload, PartNumber=1, Body=noise(80 * MIB, 1))["ETag"]
+                earlier = threads.submit(fetch, *self.with_ticket(self.request(copy, 1)))
+                time.sleep(0.02 * turn)
+                parts = {"Parts": [{"PartNumber": 1, "ETag": etag}]}
+                new = self.s3.complete_multipart_upload(**upload, MultipartUpload=parts)["ETag"]
+                later = fetch(*self.with_ticket(self.request(copy, 1)))
+                self.assertIn(new.strip('"').encode(), later[1])
+                self.assertEqual(earlier.result()[0], 200)
 
     def test_o_141_a_quota_refuses_neither_the_retry_of_a_saved_write_nor_a_change_of_tags(self):
         tag = "DELETE", "/a?tagging", b"", {}

@@ -208,6 +208,19 @@ async fn a_completion_does_not_keep_the_memory_for_its_parts_through_its_commit(
 }
 
 #[test]
+fn p5_l_a_budget_that_could_not_be_kept_is_refused() {
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1).start();
+    for role in ["gateway", "storage", "keeper"] {
+        let mut command = cluster.command();
+        command.args([role, "--check", "--set=node.memory=8MiB", "--config"]);
+        let output =
+            command.arg(cluster.dir().join(format!("nodes/{role}-0/config.toml"))).output();
+        let said = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert!(said.contains("`node.memory` is too small"), "{role}: {said}");
+    }
+}
+
+#[test]
 fn more_memory_never_gives_a_gateway_a_smaller_budget() {
     let budget_of = |memory: usize| {
         let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1);

@@ -5,11 +5,11 @@ use std::time::Duration;
 
 use keelhaul_client::ErrorKind;
 use keelhaul_lab::farm::{BUCKET, Farm, connect, keyed};
-use keelhaul_lab::folders::{change_folders, copy_aside, exchange};
+use keelhaul_lab::folders::{change_folders, copy_aside, exchange, lose_archive};
 use keelhaul_lab::{Cluster, KIB, files_under, random_bytes, wait_until};
 
 use crate::restores::{back_up, farm};
-use crate::{count, refusal, save, snapshot};
+use crate::{count, members, refusal, save, snapshot};
 
 fn wait_for_snapshots(cluster: &Cluster) {
     cluster.wait_status("the archive is whole", |it| {
@@ -175,6 +175,18 @@ async fn the_archive_outlasts_the_replacement_of_every_storage_node() {
     }
     destroy_and_recover(&mut farm);
     assert_eq!(count(&mut farm, 0..20, 10).await, 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_h_a_shard_that_has_neither_a_disk_nor_an_archive_is_named_and_costs_no_other() {
+    let mut farm = farm(2).await;
+    save(&farm, 0..100, KIB).await;
+    farm.cluster.kill_all();
+    members(&farm.cluster, 1).iter().for_each(|name| farm.cluster.wipe(name));
+    lose_archive(&farm.cluster);
+    let plan = farm.cluster.recover(&[]);
+    assert!(plan.contains("shard 0: kept") && plan.contains("shard 1: no copy is left"), "{plan}");
+    assert!((25..75).contains(&count(&mut farm, 0..100, KIB).await), "shard 0 has about half");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -17,6 +17,8 @@ mod name;
 mod op;
 mod state;
 mod terms;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 pub use self::content::{Content, MOST_BYTES, Sum, content};
