@@ -75,7 +75,9 @@ fn p5_i_a_tenant_whose_stripes_stall_does_not_turn_the_uploads_of_others_into_co
     let (guest, _) = guest(&cluster, false);
     let _stalled = stall_stripes(&cluster, &guest);
     save(&cluster, "meanwhile", [2 * MIB, 9 * MIB]);
-    assert_eq!(cluster.coded_bytes(), 11 * MIB);
+    // The guest's first stripe is coded as it is, once it has stalled for long enough.
+    let coded = cluster.coded_bytes();
+    assert!([11 * MIB, 11 * MIB + 2 * CELL].contains(&coded), "{coded} bytes are coded");
     cluster.verify();
 }
 
