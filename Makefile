@@ -83,7 +83,7 @@ QUEUE = $(OWN_JOBS) $(CARGO) nextest run $(TESTED) --test-threads=$(TEST_PLACES)
 TEST_PLACES ?= $(shell expr $(CORES) \* 3 / 2)
 
 test-programs: setup
-	scripts/setup debian drives go nextest nspawn observers venv
+	scripts/setup debian drives go mounts nextest nspawn observers venv
 	@$(SIDE_BY_SIDE) --jobs=3 rust-test-programs other-test-programs python-test-programs
 
 rust-test-programs:
@@ -223,7 +223,7 @@ format: $(RUFF)
 
 ## All that .ci/run installs. Two installers cannot run at once, so this comes before the builds.
 ci-tools:
-	scripts/setup clippy debian deny drives ffmpeg fuzz go nextest nspawn observers rustfmt sdks venv
+	scripts/setup clippy debian deny drives ffmpeg fuzz go mounts nextest nspawn observers rustfmt sdks venv
 
 ## All that .ci/run compiles or lints.
 ci-programs:

@@ -11,6 +11,9 @@ pub(crate) fn code(error: &anyhow::Error) -> u8 {
     if error.is::<Interrupted>() {
         return 130;
     }
+    if let Some(JobFailed { code, .. }) = error.downcast_ref() {
+        return *code;
+    }
     match error.chain().find_map(kind) {
         Some(NotFound | BucketNotFound | UploadNotFound | VersionGone) => 3,
         Some(ConditionFailed | KeyReused) => 4,
@@ -35,3 +38,11 @@ pub(crate) fn is_broken_pipe(error: &anyhow::Error) -> bool {
 #[derive(Debug, thiserror::Error)]
 #[error("interrupted")]
 pub(crate) struct Interrupted;
+
+/// The job of `keelhaul run` has failed, and the command ends with its code.
+#[derive(Debug, thiserror::Error)]
+#[error("the job failed ({status}), so nothing was saved")]
+pub(crate) struct JobFailed {
+    pub(crate) status: std::process::ExitStatus,
+    pub(crate) code: u8,
+}

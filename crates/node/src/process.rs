@@ -20,7 +20,8 @@ pub fn init_logging(default: Level) {
     // At each start raft-engine warns of "corruption" where the used part of its last file ends.
     // A catalog member has its own check for real damage there.
     let usual = || Targets::new().with_default(default).with_target("raft_engine", Level::ERROR);
-    let filter = chosen.unwrap_or_else(usual);
+    // fuser warns of each call that a file system leaves to the kernel.
+    let filter = chosen.unwrap_or_else(|| usual().with_target("fuser", Level::ERROR));
     // The S3 library logs presigned URLs, and the signature that a forged request should have had.
     let filter = filter.with_target("s3s", LevelFilter::OFF);
     // A full disk under the log must not take the node down with it.

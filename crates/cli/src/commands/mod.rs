@@ -18,6 +18,7 @@ mod ls;
 mod machine;
 mod mb;
 mod mirror;
+mod mount;
 mod mv;
 mod policy;
 mod presign;
@@ -64,6 +65,10 @@ pub(crate) enum Command {
     Sync(sync::Args),
     /// Copy a bucket to another cluster, and go on copying its changes
     Mirror(mirror::Args),
+    /// Run a job with a bucket as a folder, and save its files only if it succeeds
+    Run(mount::RunArgs),
+    /// Show a bucket as a folder, and save each file as it is closed
+    Mount(mount::MountArgs),
     /// Write an object to standard output
     Cat(cat::Args),
     /// Describe an object
@@ -146,6 +151,8 @@ impl Command {
             Self::Mv(args) => runtime::block_on(Some(CLIENT_THREADS), mv::run(args)),
             Self::Sync(args) => runtime::block_on(Some(CLIENT_THREADS), sync::run(args)),
             Self::Mirror(args) => mirror::run(&args),
+            Self::Run(args) => runtime::block_on(Some(CLIENT_THREADS), mount::run(args)),
+            Self::Mount(args) => runtime::block_on(Some(CLIENT_THREADS), mount::mount(args)),
             Self::Cat(args) => runtime::block_on(Some(1), cat::run(args)),
             Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),
             Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),

@@ -45,7 +45,7 @@ impl Cluster {
         Self::connect_with(Config { for_operator: true, ..self.config()? })
     }
 
-    fn connect_with(config: Config) -> anyhow::Result<Client> {
+    pub(crate) fn connect_with(config: Config) -> anyhow::Result<Client> {
         let client = Client::new(config)?;
         tokio::spawn(report_outages(client.with_timeout(OUTAGE_NOTICE_AFTER)));
         Ok(client)

@@ -68,11 +68,16 @@ impl Client {
             Error::new(ErrorKind::Invalid, "the source must be replayable, and have a size above 0")
         };
         let size = size.ok_or_else(unfit)?;
-        let upload = self.begin_multipart(bucket, name, MultipartOptions::default(), true).await?;
-        let upload =
-            upload.ok_or_else(|| Error::new(ErrorKind::KeyReused, "a new key has a result"))?;
+        let upload = self.begin_staging(bucket, name).await?;
         let parts = upload.send_parts(source, size, false).await?;
         Ok((upload, parts))
+    }
+
+    /// Begins a multipart upload that expires a few minutes after its last part, so that a process which
+    /// is killed leaves nothing for long. Give the object's metadata when completing it.
+    pub async fn begin_staging(&self, bucket: &str, name: &str) -> Result<Multipart> {
+        let upload = self.begin_multipart(bucket, name, MultipartOptions::default(), true).await?;
+        upload.ok_or_else(|| Error::new(ErrorKind::KeyReused, "a new key has a result"))
     }
 
     /// Gives `None` if a put with the key has a result or a checkpoint already.

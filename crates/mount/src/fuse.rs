@@ -1,0 +1,323 @@
+//! Hands the kernel's calls to a [`Volume`].
+
+use std::ffi::OsStr;
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use fuser::{
+    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
+    KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen,
+    ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
+};
+use rustix::fs::OFlags;
+use rustix::process::{getegid, geteuid};
+
+use crate::{Access, Attributes, Error, Inode, Kind, Result, Volume};
+
+/// What programs are told to read and write at a time, and the most that the kernel passes on.
+const BLOCK_BYTES: u32 = 1 << 20;
+
+/// How many of the kernel's own reads ahead may be under way. With few, slow files would hold up the rest.
+const MOST_BACKGROUND: u16 = 256;
+
+/// For a name in a list, which has no inode until it is looked up.
+const UNKNOWN_INODE: INodeNo = INodeNo(0xffff_ffff);
+
+const NEVER: Duration = Duration::ZERO;
+const BRIEFLY: Duration = Duration::from_secs(1);
+const LONG: Duration = Duration::from_secs(3600);
+
+pub(crate) struct Binding {
+    volume: Arc<Volume>,
+    runtime: tokio::runtime::Handle,
+}
+
+impl Binding {
+    pub(crate) fn new(volume: Arc<Volume>) -> Self {
+        Self { volume, runtime: tokio::runtime::Handle::current() }
+    }
+
+    /// Runs a call on this thread until it has to wait. Most never do, and so wake no other.
+    fn serve<F: Future<Output = ()> + Send + 'static>(&self, call: impl FnOnce(Arc<Volume>) -> F) {
+        let (_context, mut call) = (self.runtime.enter(), Box::pin(call(self.volume.clone())));
+        if call.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.runtime.spawn(call);
+        }
+    }
+
+    /// Runs a call on an inode that needs nothing from the cluster.
+    fn call<T>(&self, inode: INodeNo, call: impl FnOnce(&Volume) -> Result<T>) -> Result<T, Errno> {
+        let _context = self.runtime.enter();
+        call(&self.volume).map_err(|error| report(&self.volume, (inode.0, ""), &error))
+    }
+}
+
+/// A number says little, so the reason is logged too.
+fn report(volume: &Volume, (inode, name): (Inode, &str), error: &Error) -> Errno {
+    if !matches!(error, Error::Plain(_)) {
+        tracing::warn!("{}: {error}", volume.url(inode, name).escape_debug());
+    }
+    Errno::from_i32(error.errno().raw_os_error())
+}
+
+fn text(name: &OsStr) -> Result<&str> {
+    name.to_str().ok_or(Error::Refused(rustix::io::Errno::ILSEQ, "a name must be UTF-8"))
+}
+
+fn answer(reply: ReplyEmpty, outcome: Result<(), Errno>) {
+    match outcome {
+        Ok(()) => reply.ok(),
+        Err(errno) => reply.error(errno),
+    }
+}
+
+fn answer_entry(reply: ReplyEntry, found: Result<Attributes, Errno>) {
+    match found {
+        Ok(it) => {
+            // A file's name is never cached, so that each open sees the latest write.
+            let name_lasts = if it.kind == Kind::Folder { BRIEFLY } else { NEVER };
+            reply.entry_with_ttls(&lasts(&it), &name_lasts, &to_kernel(&it), Generation(0));
+        }
+        Err(errno) => reply.error(errno),
+    }
+}
+
+fn answer_attributes(reply: ReplyAttr, found: Result<Attributes, Errno>) {
+    match found {
+        Ok(it) => reply.attr(&lasts(&it), &to_kernel(&it)),
+        Err(errno) => reply.error(errno),
+    }
+}
+
+fn lasts(attributes: &Attributes) -> Duration {
+    if attributes.kind == Kind::Draft { NEVER } else { LONG }
+}
+
+fn file_type(kind: Kind) -> FileType {
+    if kind == Kind::Folder { FileType::Directory } else { FileType::RegularFile }
+}
+
+fn to_kernel(&Attributes { inode, kind, size, modified }: &Attributes) -> FileAttr {
+    FileAttr {
+        ino: INodeNo(inode),
+        size,
+        blocks: size.div_ceil(512),
+        atime: modified,
+        mtime: modified,
+        ctime: modified,
+        crtime: modified,
+        kind: file_type(kind),
+        perm: if kind == Kind::Folder { 0o755 } else { 0o644 },
+        nlink: 1,
+        uid: geteuid().as_raw(),
+        gid: getegid().as_raw(),
+        rdev: 0,
+        blksize: BLOCK_BYTES,
+        flags: 0,
+    }
+}
+
+fn open_flags(kind: Kind) -> FopenFlags {
+    match kind {
+        Kind::Draft => FopenFlags::FOPEN_DIRECT_IO,
+        _ => FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH,
+    }
+}
+
+fn has(flags: OpenFlags, flag: OFlags) -> bool {
+    OFlags::from_bits_retain(flags.0.cast_unsigned()).contains(flag)
+}
+
+impl Filesystem for Binding {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        // Without the locks, the kernel would grant some that hold only on this machine.
+        let needed = InitFlags::FUSE_ATOMIC_O_TRUNC
+            | InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_POSIX_LOCKS
+            | InitFlags::FUSE_FLOCK_LOCKS;
+        let lacks = |it| io::Error::other(format!("the kernel's FUSE lacks {it:?}"));
+        config.add_capabilities(needed).map_err(lacks)?;
+        // A shared mapping can be written after the last close, so only a job may have one.
+        if self.volume.is_for_job() {
+            _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        }
+        _ = config.set_max_write(BLOCK_BYTES);
+        _ = config.set_max_background(MOST_BACKGROUND);
+        Ok(())
+    }
+
+    fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        let (thread, name) = (request.pid(), name.to_owned());
+        self.serve(|volume| async move {
+            let found = async { volume.look_up(thread, folder.0, text(&name)?).await }.await;
+            let failed = |error| report(&volume, (folder.0, &name.to_string_lossy()), &error);
+            answer_entry(reply, found.map_err(failed));
+        });
+    }
+
+    fn forget(&self, _: &Request, inode: INodeNo, count: u64) {
+        self.volume.forget(inode.0, count);
+    }
+
+    fn getattr(&self, _: &Request, inode: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        answer_attributes(reply, self.call(inode, |it| it.attributes(inode.0)));
+    }
+
+    /// Objects have no mode, owner or date to set. Those are ignored, so that `cp -p` works.
+    fn setattr(&self, _: &Request, inode: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
+        let change = |volume: &Volume| {
+            changes.size.map_or(Ok(()), |size| volume.resize(inode.0, size))?;
+            volume.attributes(inode.0)
+        };
+        answer_attributes(reply, self.call(inode, change));
+    }
+
+    fn mknod(&self, _: &Request, _: INodeNo, _: &OsStr, _: FileType, _: Mode, _: Mode, _: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        reply.error(Errno::EPERM);
+    }
+
+    fn symlink(&self, _: &Request, _: INodeNo, _: &OsStr, _: &Path, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        reply.error(Errno::EPERM);
+    }
+
+    fn link(&self, _: &Request, _: INodeNo, _: INodeNo, _: &OsStr, reply: ReplyEntry) {
+        reply.error(Errno::EPERM);
+    }
+
+    fn mkdir(&self, _: &Request, folder: INodeNo, name: &OsStr, _: Mode, _: Mode, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+        answer_entry(reply, self.call(folder, |it| it.make_folder(folder.0, text(name)?)));
+    }
+
+    fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (thread, name) = (request.pid(), name.to_string_lossy().into_owned());
+        self.serve(|volume| async move {
+            let removed = volume.remove(thread, folder.0, &name).await;
+            answer(reply, removed.map_err(|error| report(&volume, (folder.0, &name), &error)));
+        });
+    }
+
+    fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        let (thread, name) = (request.pid(), name.to_string_lossy().into_owned());
+        self.serve(|volume| async move {
+            let removed = volume.remove_folder(thread, folder.0, &name).await;
+            answer(reply, removed.map_err(|error| report(&volume, (folder.0, &name), &error)));
+        });
+    }
+
+    /// Both names have been looked up, and so are UTF-8.
+    fn rename(&self, request: &Request, folder: INodeNo, name: &OsStr, new_folder: INodeNo, new_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return reply.error(Errno::EINVAL);
+        }
+        let (thread, may_replace) = (request.pid(), flags.is_empty());
+        let [name, new_name] = [name, new_name].map(|it| it.to_string_lossy().into_owned());
+        self.serve(|volume| async move {
+            let (from, to) = ((folder.0, &*name), (new_folder.0, &*new_name));
+            let renamed = volume.rename(thread, from, to, may_replace).await;
+            answer(reply, renamed.map_err(|error| report(&volume, from, &error)));
+        });
+    }
+
+    fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
+        let access = match flags.acc_mode() {
+            _ if has(flags, OFlags::TRUNC) => Access::Replace,
+            OpenAccMode::O_RDONLY => Access::Read,
+            _ => Access::Write,
+        };
+        match self.call(inode, |it| it.open(request.pid(), inode.0, access)) {
+            Ok((handle, kind)) => reply.opened(FileHandle(handle), open_flags(kind)),
+            Err(errno) => reply.error(errno),
+        }
+    }
+
+    fn create(&self, request: &Request, folder: INodeNo, name: &OsStr, _: Mode, _: Mode, flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
+        // Only a writer that would have emptied an existing file may replace one that appears meanwhile.
+        let is_exclusive = has(flags, OFlags::EXCL) || has(flags, OFlags::APPEND) && !has(flags, OFlags::TRUNC);
+        match self.call(folder, |it| it.create(request.pid(), (folder.0, text(name)?), is_exclusive)) {
+            Ok((it, handle)) => {
+                let (handle, flags) = (FileHandle(handle), open_flags(it.kind));
+                reply.created(&NEVER, &to_kernel(&it), Generation(0), handle, flags);
+            }
+            Err(errno) => reply.error(errno),
+        }
+    }
+
+    fn read(&self, _: &Request, inode: INodeNo, handle: FileHandle, offset: u64, len: u32, _: OpenFlags, _: Option<LockOwner>, reply: ReplyData) {
+        self.serve(|volume| async move {
+            match volume.read(handle.0, offset, len).await {
+                Ok(bytes) => reply.data(&bytes),
+                Err(error) => reply.error(report(&volume, (inode.0, ""), &error)),
+            }
+        });
+    }
+
+    fn write(&self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, bytes: &[u8], _: WriteFlags, _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
+        match self.call(inode, |it| it.write(request.pid(), handle.0, offset, bytes)) {
+            Ok(()) => reply.written(bytes.len() as u32),
+            Err(errno) => reply.error(errno),
+        }
+    }
+
+    fn flush(&self, request: &Request, inode: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        let thread = request.pid();
+        self.serve(|volume| async move {
+            let flushed = volume.flush(thread, handle.0).await;
+            answer(reply, flushed.map_err(|error| report(&volume, (inode.0, ""), &error)));
+        });
+    }
+
+    fn release(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool, reply: ReplyEmpty) {
+        let _context = self.runtime.enter();
+        self.volume.release(handle.0);
+        reply.ok();
+    }
+
+    fn fsync(&self, _: &Request, inode: INodeNo, handle: FileHandle, _: bool, reply: ReplyEmpty) {
+        answer(reply, self.call(inode, |it| it.sync(handle.0)));
+    }
+
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        match self.call(inode, |it| it.open_folder(request.pid(), inode.0)) {
+            Ok(handle) => reply.opened(FileHandle(handle), FopenFlags::empty()),
+            Err(errno) => reply.error(errno),
+        }
+    }
+
+    fn readdir(&self, _: &Request, inode: INodeNo, handle: FileHandle, from: u64, mut reply: ReplyDirectory) {
+        self.serve(|volume| async move {
+            let entries = match volume.list(handle.0, from).await {
+                Ok(entries) => entries,
+                Err(error) => return reply.error(report(&volume, (inode.0, ""), &error)),
+            };
+            for (next, (name, kind)) in (from + 1..).zip(entries) {
+                if reply.add(UNKNOWN_INODE, next, file_type(kind), name) {
+                    break;
+                }
+            }
+            reply.ok();
+        });
+    }
+
+    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+        self.volume.release(handle.0);
+        reply.ok();
+    }
+
+    fn statfs(&self, _: &Request, inode: INodeNo, reply: ReplyStatfs) {
+        const UNIT: u32 = 4096;
+        let blocks = self.call(inode, Volume::room).unwrap_or(0) / u64::from(UNIT);
+        reply.statfs(blocks, blocks, blocks, 0, 0, UNIT, 255, UNIT);
+    }
+
+    fn getlk(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, _: u64, _: u64, _: LockType, reply: ReplyLock) {
+        reply.error(Errno::ENOLCK);
+    }
+
+    fn setlk(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, _: u64, _: u64, _: LockType, _: u32, _: bool, reply: ReplyEmpty) {
+        reply.error(Errno::ENOLCK);
+    }
+}

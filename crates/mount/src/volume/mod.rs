@@ -1,0 +1,257 @@
+//! The file system's logic: what each call means, in terms of objects.
+
+mod files;
+mod inodes;
+mod job;
+mod listing;
+mod names;
+mod unsaved;
+mod writers;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::{StreamExt, TryStreamExt};
+use keelhaul_client::{Client, ErrorKind, ListOptions, ObjectInfo};
+use keelhaul_model::limits::MAX_NAME_BYTES;
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tokio::sync::watch;
+
+pub use self::files::Access;
+use self::files::Open;
+use self::inodes::{Inodes, Node};
+pub use self::job::Unfinished;
+use self::unsaved::{Change, Owner, Unsaved};
+use crate::parts::Bucket;
+use crate::read_ahead::{ReadAhead, Version};
+use crate::{Processes, Result, Spools, Thread};
+
+/// The number of a folder, of one version of an object, or of a file that is being written.
+pub type Inode = u64;
+
+/// The number of an open file or folder.
+pub type Handle = u64;
+
+/// When a volume's changes reach the cluster.
+#[derive(Clone)]
+pub enum Saving {
+    /// A file is saved by its last close. Until then, only the process that writes it sees it.
+    AtClose(Arc<dyn Processes>),
+    /// Nothing changes in the cluster until [`Volume::commit`]. Every process sees what is to come.
+    AtCommit,
+}
+
+/// What a [`Volume`] shows, and what it may use.
+pub struct Options {
+    /// The bucket's name.
+    pub bucket: String,
+    /// What all its names begin with: nothing, or something that ends in a slash.
+    pub prefix: String,
+    /// When changes are saved.
+    pub saving: Saving,
+    /// The most bytes to hold ahead of all readers together.
+    pub read_ahead: u64,
+    /// Where files wait until they are saved.
+    pub spools: Box<dyn Spools>,
+    /// Gives an object's content type from its name.
+    pub content_type: fn(&str) -> Option<&'static str>,
+}
+
+/// What an inode is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A prefix of names.
+    Folder,
+    /// One version of an object, which never changes.
+    Saved,
+    /// A file that can be written.
+    Draft,
+}
+
+/// What `stat` shows.
+#[derive(Clone, Copy, Debug)]
+pub struct Attributes {
+    /// Its number.
+    pub inode: Inode,
+    /// What it is.
+    pub kind: Kind,
+    /// In bytes.
+    pub size: u64,
+    /// When it was written.
+    pub modified: SystemTime,
+}
+
+/// A folder of a bucket, as a file system. Call it inside a tokio runtime.
+pub struct Volume {
+    bucket: Arc<Bucket>,
+    prefix: String,
+    saving: Saving,
+    spools: Box<dyn Spools>,
+    read_ahead: ReadAhead,
+    state: Mutex<State>,
+    /// How many handles can write.
+    writing: watch::Sender<usize>,
+    began: SystemTime,
+}
+
+struct State {
+    inodes: Inodes,
+    unsaved: Unsaved,
+    handles: BTreeMap<Handle, Open>,
+    last_handle: Handle,
+    /// Whether the last name that was looked up had no object. The next is then likely to have none.
+    expects_no_object: bool,
+}
+
+impl Volume {
+    /// The inode of the top folder.
+    pub const ROOT: Inode = 1;
+
+    /// Fails unless the folder can be listed.
+    pub async fn new(client: Client, options: Options) -> Result<Self> {
+        let Options { bucket, prefix, saving, read_ahead, spools, content_type } = options;
+        let bucket = Arc::new(Bucket::new(client, bucket, content_type));
+        let state = State {
+            inodes: Inodes::new(&prefix),
+            unsaved: Unsaved::default(),
+            handles: BTreeMap::new(),
+            last_handle: 0,
+            expects_no_object: false,
+        };
+        let volume = Self {
+            read_ahead: ReadAhead::new(bucket.clone(), read_ahead),
+            bucket,
+            prefix,
+            saving,
+            spools,
+            state: Mutex::new(state),
+            writing: watch::Sender::new(0),
+            began: SystemTime::now(),
+        };
+        volume.has_objects_under(&volume.prefix).await?;
+        Ok(volume)
+    }
+
+    /// Finds what has this name now, and counts a reference to its inode.
+    pub async fn look_up(&self, thread: Thread, folder: Inode, name: &str) -> Result<Attributes> {
+        let name = self.path(folder, name)?;
+        let (owner, prefix) = (self.viewer(thread, &name), format!("{name}/"));
+        let (may_be_object, may_be_folder, expects_no_object) = {
+            let state = &mut *self.state.lock();
+            if let Some((inode, node)) = state.inodes.blank_for(thread, &name) {
+                return Ok(self.describe(inode, &node));
+            }
+            let change = state.unsaved.get(&name, owner);
+            if let Some((inode, node)) = change.and_then(Change::node) {
+                state.inodes.refer(inode, &node);
+                return Ok(self.describe(inode, &node));
+            }
+            if state.unsaved.has_folder(&prefix) || state.inodes.was_just_seen(&prefix) {
+                return Ok(self.publish(state, Node::Folder(prefix.into()), false));
+            }
+            (change.is_none(), state.unsaved.get(&prefix, owner).is_none(), state.expects_no_object)
+        };
+        let object = async { if may_be_object { self.head(&name).await } else { Ok(None) } };
+        let is_folder = async { Ok(may_be_folder && self.has_objects_under(&prefix).await?) };
+        // An object hides a folder of the same name.
+        let (object, is_folder): (_, Result<bool>) = if expects_no_object {
+            let (object, is_folder) = tokio::join!(object, is_folder);
+            (object?, is_folder)
+        } else {
+            let object = object.await?;
+            let is_folder = if object.is_none() { is_folder.await } else { Ok(false) };
+            (object, is_folder)
+        };
+        let state = &mut *self.state.lock();
+        state.expects_no_object = object.is_none();
+        let node = match object {
+            Some(info) => Node::Saved(Arc::new(Version { name, info })),
+            None if is_folder? => Node::Folder(prefix.as_str().into()),
+            None => return Err(Errno::NOENT.into()),
+        };
+        Ok(self.publish(state, node, true))
+    }
+
+    /// Drops so many references to an inode.
+    pub fn forget(&self, inode: Inode, count: u64) {
+        self.state.lock().inodes.forget(inode, count);
+    }
+
+    /// Describes an inode.
+    pub fn attributes(&self, inode: Inode) -> Result<Attributes> {
+        Ok(self.describe(inode, self.state.lock().inodes.get(inode)?))
+    }
+
+    /// How many bytes can be written.
+    pub fn room(&self) -> Result<u64> {
+        self.spools.room().map_err(crate::Error::of_spool)
+    }
+
+    /// The URL of an inode, or of a name in it, for a message.
+    pub fn url(&self, inode: Inode, name: &str) -> String {
+        let path = self.state.lock().inodes.get(inode).ok().and_then(Node::name);
+        format!("kh://{}/{}{name}", self.bucket.name, path.unwrap_or_default())
+    }
+
+    /// Gives up all that is unsaved, and waits for the saves that have begun.
+    pub async fn close(&self) {
+        let changes = self.state.lock().unsaved.take_all();
+        changes.iter().for_each(|(_, change)| change.discard());
+        self.bucket.errands.close();
+        self.bucket.errands.wait().await;
+    }
+
+    pub(crate) fn is_for_job(&self) -> bool {
+        matches!(self.saving, Saving::AtCommit)
+    }
+
+    /// The object's name that a name in a folder stands for.
+    fn path(&self, folder: Inode, name: &str) -> Result<String> {
+        let path = format!("{}{name}", self.state.lock().inodes.folder(folder)?);
+        if path.len() > MAX_NAME_BYTES { Err(Errno::NAMETOOLONG.into()) } else { Ok(path) }
+    }
+
+    /// Whose unsaved changes `thread` sees.
+    fn owner(&self, thread: Thread) -> Option<Owner> {
+        match &self.saving {
+            Saving::AtClose(processes) => processes.process_of(thread).map(Owner::Process),
+            Saving::AtCommit => Some(Owner::Job),
+        }
+    }
+
+    /// The same, but it asks only if some name that begins with `prefix` has a change.
+    fn viewer(&self, thread: Thread, prefix: &str) -> Option<Owner> {
+        let has_changes = self.state.lock().unsaved.has_any_under(prefix);
+        if has_changes { self.owner(thread) } else { None }
+    }
+
+    async fn head(&self, name: &str) -> Result<Option<ObjectInfo>> {
+        match self.bucket.client.head(&self.bucket.name, name, None).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            found => Ok(Some(found?)),
+        }
+    }
+
+    async fn has_objects_under(&self, prefix: &str) -> Result<bool> {
+        let first = ListOptions { prefix: prefix.to_owned(), limit: 1, ..ListOptions::default() };
+        Ok(self.bucket.client.list(&self.bucket.name, first).boxed().try_next().await?.is_some())
+    }
+
+    fn publish(&self, state: &mut State, node: Node, is_fresh: bool) -> Attributes {
+        self.describe(state.inodes.publish(&node, is_fresh), &node)
+    }
+
+    fn describe(&self, inode: Inode, node: &Node) -> Attributes {
+        let date = |it: &Version| SystemTime::UNIX_EPOCH + Duration::from_millis(it.info.modified_ms);
+        let (kind, size, modified) = match node {
+            Node::Folder(_) => (Kind::Folder, 0, self.began),
+            Node::Saved(it) => (Kind::Saved, it.info.size, date(it)),
+            Node::Blank(it) => (Kind::Draft, it.info.size, date(it)),
+            Node::Draft(it) => (Kind::Draft, it.draft.size(), it.draft.modified()),
+            Node::Closed(size, modified) => (Kind::Draft, *size, *modified),
+        };
+        Attributes { inode, kind, size, modified }
+    }
+}

@@ -1,0 +1,89 @@
+//! A draft with those who write it, and which of their closes saves it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use parking_lot::Mutex;
+use rustix::io::Errno;
+use tokio::sync::OnceCell;
+
+use super::Inode;
+use super::unsaved::Owner;
+use crate::draft::Draft;
+use crate::read_ahead::Version;
+use crate::{Error, Moment, Processes, Result, Thread};
+
+const WRITER_FAILED: Error =
+    Error::Refused(Errno::IO, "not saved, because its writer failed or was killed");
+
+/// Beyond so many threads, each is asked about again.
+const MOST_THREADS: usize = 1024;
+
+pub(super) struct Written {
+    pub(super) inode: Inode,
+    pub(super) owner: Owner,
+    pub(super) draft: Draft,
+    /// The object that had its name when it was opened.
+    pub(super) replaces: Option<Arc<Version>>,
+    /// Whether the cluster may have an object of its present name.
+    pub(super) hides: AtomicBool,
+    /// How many it has, and how many of them can write.
+    pub(super) handles: Mutex<(isize, isize)>,
+    /// Every close that finds itself the last waits for the same save.
+    pub(super) saved: OnceCell<Result<()>>,
+    pub(super) writers: Mutex<Writers>,
+}
+
+#[derive(Default)]
+pub(super) struct Writers {
+    opened_at: Option<Moment>,
+    /// The process of each thread that has opened or written it.
+    threads: BTreeMap<Thread, Option<u32>>,
+    /// The same processes, for good.
+    processes: BTreeSet<u32>,
+    has_holder_failed: bool,
+}
+
+impl Written {
+    /// Gives the new [`handles`](Self::handles).
+    pub(super) fn count_handle(&self, can_write: bool, more: isize) -> (isize, isize) {
+        let mut handles = self.handles.lock();
+        *handles = (handles.0 + more, handles.1 + if can_write { more } else { 0 });
+        *handles
+    }
+
+    pub(super) fn note_writer(&self, processes: &dyn Processes, thread: Thread) {
+        let writers = &mut *self.writers.lock();
+        writers.opened_at.get_or_insert_with(|| processes.now());
+        if writers.threads.len() >= MOST_THREADS {
+            writers.threads.clear();
+        }
+        let process = writers.threads.entry(thread).or_insert_with(|| processes.process_of(thread));
+        writers.processes.extend(*process);
+    }
+
+    /// Notes a close by `thread`, and says whether no descriptor is left that could write.
+    pub(super) fn note_close(&self, processes: &dyn Processes, thread: Thread) -> bool {
+        let writers = &mut *self.writers.lock();
+        let process = writers.threads.get(&thread).copied();
+        let process = process.unwrap_or_else(|| processes.process_of(thread));
+        if processes.is_failing(thread) {
+            writers.has_holder_failed = true;
+            if process.is_none_or(|it| writers.processes.contains(&it)) {
+                self.draft.spoil(WRITER_FAILED);
+            }
+        }
+        let mut known = Vec::from_iter(writers.processes.iter().copied().chain([thread]));
+        known.dedup();
+        let since = *writers.opened_at.get_or_insert_with(|| processes.now());
+        if processes.is_written(self.inode, &known, since) {
+            return false;
+        }
+        // A shell opens the file for its command, which may fail before it has written anything.
+        if writers.has_holder_failed && self.draft.size() == 0 {
+            self.draft.spoil(WRITER_FAILED);
+        }
+        true
+    }
+}

@@ -1,0 +1,10 @@
+//! `keelhaul mount` and `keelhaul run`, through the kernel. Each test has a mount namespace of its own.
+
+#![allow(clippy::unwrap_used)]
+
+mod jobs;
+mod names;
+mod reading;
+mod scene;
+mod tools;
+mod writing;
