@@ -151,4 +151,4 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations:
-          summary: "A mirror into this cluster is {{ $value | humanizeDuration }} behind; see `keelhaul admin status`"
+          summary: "A mirror into this cluster, or a notifier, is {{ $value | humanizeDuration }} behind; see `keelhaul admin status`"

@@ -1,8 +1,9 @@
 //! The names that have yet to be brought up to date, and the place that is safe to save meanwhile. No I/O.
 
+use std::collections::HashMap;
 use std::collections::hash_map::Entry;
-use std::collections::{BTreeMap, HashMap};
 
+use keelhaul_feed::{Ticket, Trail};
 use tokio::time::Instant;
 
 use crate::clearance::Sighting;
@@ -29,38 +30,6 @@ impl Look {
     /// Whether nothing calls for it but a change at the destination.
     pub(crate) fn is_only_for_dest(&self) -> bool {
         self.in_feed.or(self.in_list).is_none()
-    }
-}
-
-type Ticket = u64;
-
-/// Work that begins in order and ends in any.
-struct Trail<T> {
-    /// Where the reading has got to.
-    head: T,
-    /// Where it was before each piece of work that has not ended.
-    open: BTreeMap<Ticket, T>,
-    issued: Ticket,
-}
-
-impl<T> Trail<T> {
-    fn at(head: T) -> Self {
-        Self { head, open: BTreeMap::new(), issued: 0 }
-    }
-
-    fn begin(&mut self, next: T) -> Ticket {
-        self.issued += 1;
-        self.open.insert(self.issued, std::mem::replace(&mut self.head, next));
-        self.issued
-    }
-
-    fn end(&mut self, ticket: Option<Ticket>) {
-        ticket.and_then(|ticket| self.open.remove(&ticket));
-    }
-
-    /// All before this has ended.
-    fn tail(&self) -> &T {
-        self.open.values().next().unwrap_or(&self.head)
     }
 }
 
@@ -102,15 +71,15 @@ impl Backlog {
     }
 
     pub(crate) fn wants_changes(&self) -> bool {
-        self.feed.open.len() < MAX_CHANGED
+        self.feed.unended() < MAX_CHANGED
     }
 
     pub(crate) fn wants_dest_changes(&self) -> bool {
-        self.dest_mark().is_some() && self.dest_feed.open.len() < MAX_LISTED
+        self.dest_mark().is_some() && self.dest_feed.unended() < MAX_LISTED
     }
 
     pub(crate) fn wants_names(&self) -> bool {
-        self.comparison == Comparison::Listing && self.list.open.len() < MAX_LISTED
+        self.comparison == Comparison::Listing && self.list.unended() < MAX_LISTED
     }
 
     pub(crate) fn names(&self) -> usize {
@@ -245,7 +214,7 @@ impl Backlog {
     /// Ends a comparison, once the changes that were made during it have been dealt with too.
     pub(crate) fn review(&mut self, now: Instant) {
         self.comparison = match self.comparison {
-            Comparison::Listed if self.list.open.is_empty() => Comparison::EndedAt(now),
+            Comparison::Listed if self.list.unended() == 0 => Comparison::EndedAt(now),
             Comparison::EndedAt(time) if self.mark().passed > Some(time) => Comparison::Over,
             same => same,
         };

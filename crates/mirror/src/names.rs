@@ -1,36 +1,23 @@
 //! The two ways in which a mirror learns which names to look at: the feed, and lists.
 
-use std::time::Duration;
-
 use futures::stream::{self, BoxStream, Peekable};
 use futures::{StreamExt, TryStreamExt, future};
-use keelhaul_client::{ChangePage, Client, Entry, ListOptions, ObjectInfo};
-use tokio::time::Instant;
+use keelhaul_client::{Client, Entry, ListOptions, ObjectInfo};
+use keelhaul_feed::{Page, Pages};
 
 use crate::error::{Error, Result};
 use crate::route::{Folder, Route};
 
-/// How long a request waits for a change. While nothing changes, the lag is up to twice this.
-const FEED_WAIT: Duration = Duration::from_millis(250);
-
 /// Names within a folder, in order, each with its object.
 pub(crate) type Names = BoxStream<'static, Result<(String, Option<ObjectInfo>)>>;
 
-/// The pages after `cursor`, each with the time at which it was asked for. It goes on after an error, and
-/// without a shard that is down.
+/// The pages after `cursor`.
 pub(crate) fn feed(
     client: Client,
-    folder: Folder,
+    Folder { bucket, prefix }: Folder,
     cursor: String,
-) -> BoxStream<'static, keelhaul_client::Result<(ChangePage, Instant)>> {
-    let next = |(client, folder, cursor): (Client, Folder, String)| async move {
-        let asked = Instant::now();
-        let page =
-            client.reachable_changes(&folder.bucket, &folder.prefix, &cursor, FEED_WAIT).await;
-        let cursor = page.as_ref().map_or(cursor, |it| it.cursor.clone());
-        Some((page.map(|it| (it, asked)), (client, folder, cursor)))
-    };
-    stream::unfold((client, folder, cursor), next).boxed()
+) -> BoxStream<'static, keelhaul_client::Result<Page>> {
+    Pages { client, bucket, prefix, cursor }.into_stream()
 }
 
 /// The names after `after` that a full comparison looks at.

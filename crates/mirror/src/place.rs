@@ -2,18 +2,12 @@
 //! machine and the source, and ends with the objects that it speaks of.
 
 use keelhaul_client::Client;
+use keelhaul_feed::{decode, encode};
 use keelhaul_model::mirror::Place;
 use keelhaul_model::object::MirrorPlace;
-use prost::Message;
 
 use crate::error::{Error, Result};
 use crate::route::{Folder, Part, Route};
-
-/// A save has room for two places of 7 KiB, and a cursor may take 6. To go on from the start of a name skips nothing.
-const MAX_NAME_BYTES: usize = 512;
-
-/// A place that would pass this does without the destination's cursor, so the next run compares.
-const MAX_BYTES: usize = 6 << 10;
 
 /// The places that a destination has.
 pub(crate) struct Saved {
@@ -24,27 +18,25 @@ pub(crate) struct Saved {
 
 /// One mirror's row at the destination.
 pub(crate) struct Row {
-    dest: Client,
+    row: keelhaul_feed::Row,
     route: Route,
-    /// As it was last seen.
-    content: Vec<u8>,
 }
 
 impl Row {
     pub(crate) fn new(dest: Client, route: Route) -> Self {
-        Self { dest, route, content: Vec::new() }
+        Self {
+            row: keelhaul_feed::Row::new(dest, route.dest.bucket.clone(), describe(&route)),
+            route,
+        }
     }
 
     /// A place that cannot be read is as good as none: everything is compared.
     pub(crate) async fn load(&mut self) -> Result<Saved> {
-        let places = self.dest.mirror_places(&self.route.dest.bucket).await.map_err(Error::Dest)?;
-        let (own, others): (Vec<_>, _) =
-            places.into_iter().partition(|it| it.route == describe(&self.route));
-        self.content = own.into_iter().next().unwrap_or_default().content;
+        let (own, others) = self.row.load().await.map_err(Error::Dest)?;
         let overlapping = others.into_iter().filter_map(|MirrorPlace { route, content }| {
             overlaps(&self.route, &route)?.then_some((route, decode(&content)?))
         });
-        Ok(Saved { own: decode(&self.content), overlapping: overlapping.collect() })
+        Ok(Saved { own, overlapping: overlapping.collect() })
     }
 
     /// For a place that vouches for nothing, and so may replace any other.
@@ -75,18 +67,8 @@ impl Row {
         self.store(|_| (Vec::new(), ())).await
     }
 
-    /// Each edit is safe to repeat, so it does not matter whether an attempt that lost a race had taken effect.
     async fn store<T>(&mut self, edit: impl Fn(&[u8]) -> (Vec<u8>, T)) -> Result<T> {
-        loop {
-            let (content, outcome) = edit(&self.content);
-            let place = MirrorPlace { route: describe(&self.route), content: content.clone() };
-            let saved =
-                self.dest.save_mirror_place(&self.route.dest.bucket, place, self.content.clone());
-            self.content = saved.await.map_err(Error::Dest)?;
-            if self.content == content {
-                return Ok(outcome);
-            }
-        }
+        self.row.store(edit).await.map_err(Error::Dest)
     }
 }
 
@@ -101,20 +83,6 @@ fn overlaps(route: &Route, other: &str) -> Option<bool> {
     };
     let dest = dest.strip_prefix(" to ")?;
     Some(route.part.overlaps(part) && meets(&route.source, source)? && meets(&route.dest, dest)?)
-}
-
-fn decode(content: &[u8]) -> Option<Place> {
-    Place::decode(content).ok().filter(|it| !it.cursor.is_empty())
-}
-
-fn encode(mut place: Place) -> Vec<u8> {
-    if let Some(name) = &mut place.compared_to {
-        name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
-    }
-    if place.encoded_len() > MAX_BYTES {
-        place.dest_cursor.clear();
-    }
-    place.encode_to_vec()
 }
 
 fn describe(Route { source, dest, part, .. }: &Route) -> String {

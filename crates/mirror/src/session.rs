@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
-use keelhaul_client::{ChangeKind, ChangePage, ObjectInfo};
+use keelhaul_client::{ChangeKind, ObjectInfo};
+use keelhaul_feed::{Page, ms_before};
 use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::mirror::Place;
-use keelhaul_model::now_ms;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
@@ -69,11 +69,10 @@ impl Session {
         loop {
             tokio::select! {
                 Some(page) = feed.next(), if self.backlog.wants_changes() => {
-                    let (page, asked) = page.map_err(Error::of_feed)?;
-                    self.take_page(page, asked);
+                    self.take_page(page.map_err(Error::of_feed)?);
                 }
                 Some(page) = dest_feed.next(), if self.backlog.wants_dest_changes() => match page {
-                    Ok((page, asked)) => self.take_dest_page(page, asked),
+                    Ok(page) => self.take_dest_page(page),
                     Err(error) if error.is_lasting() => {
                         place.send_modify(|place| place.dest_cursor.clear());
                         return Ok(false);
@@ -96,9 +95,8 @@ impl Session {
         }
     }
 
-    fn take_page(&mut self, page: ChangePage, asked: Instant) {
+    fn take_page(&mut self, page: Page) {
         let (Copier { route, clearance, .. }, at) = (&*self.copier.clone(), Instant::now());
-        let passed = passed(&page, asked);
         for change in page.changes {
             let version = (change.kind() == ChangeKind::Put).then_some(change.version);
             if let Some(name) = change.name.strip_prefix(&route.source.prefix)
@@ -111,12 +109,11 @@ impl Session {
                 self.begin(Job { name: name.into(), look, failures: 0 });
             }
         }
-        self.backlog.reached(page.cursor, passed);
+        self.backlog.reached(page.cursor, page.passed);
     }
 
-    fn take_dest_page(&mut self, page: ChangePage, asked: Instant) {
+    fn take_dest_page(&mut self, page: Page) {
         let Copier { route, echoes, .. } = &*self.copier.clone();
-        let passed = passed(&page, asked);
         for change in page.changes {
             if let Some(name) = change.name.strip_prefix(&route.dest.prefix)
                 && route.part.has(name)
@@ -127,7 +124,7 @@ impl Session {
                 self.begin(Job { name: name.into(), look, failures: 0 });
             }
         }
-        self.backlog.dest_reached(page.cursor, passed);
+        self.backlog.dest_reached(page.cursor, page.passed);
     }
 
     fn take_name(&mut self, next: Option<(String, Option<ObjectInfo>)>) {
@@ -189,8 +186,7 @@ impl Session {
         let dest_mark = self.backlog.dest_mark();
         let passed =
             mark.passed.min(dest_mark.unwrap_or(mark).passed).filter(|_| compared_to.is_none());
-        let passed_ms =
-            passed.map(|it| now_ms().saturating_sub(it.elapsed().as_millis() as u64 + 1));
+        let passed_ms = passed.map(ms_before);
         place.send_modify(|place| {
             place.cursor.clone_from(&mark.cursor);
             dest_mark.inspect(|it| place.dest_cursor.clone_from(&it.cursor));
@@ -201,9 +197,4 @@ impl Session {
         });
         passed
     }
-}
-
-/// The time at which `page` was asked for, if it shows that the feed has nothing more from before then.
-fn passed(page: &ChangePage, asked: Instant) -> Option<Instant> {
-    (!page.more && !page.partial).then_some(asked)
 }

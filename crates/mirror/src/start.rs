@@ -217,8 +217,5 @@ impl Start<'_> {
 }
 
 async fn cursor_in(client: &Client, folder: &Folder) -> keelhaul_client::Result<String> {
-    Ok(client
-        .changes(&folder.bucket, &folder.prefix, &WatchFrom::Now, Duration::ZERO)
-        .await?
-        .cursor)
+    keelhaul_feed::cursor_from_now(client, &folder.bucket, &folder.prefix).await
 }

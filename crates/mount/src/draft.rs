@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use bytes::Bytes;
-use keelhaul_client::{CompleteOptions, Condition, ErrorKind, Metadata, PartInfo, PutOptions, Written};
+use keelhaul_client::{
+    CompleteOptions, Condition, ErrorKind, Metadata, PartInfo, PutOptions, Written,
+};
 use keelhaul_model::limits::{MAX_OBJECT_BYTES, SMALL_BYTES};
 use parking_lot::Mutex;
 use rustix::io::Errno;
@@ -14,7 +16,8 @@ use crate::parts::{Bucket, FIRST_PART_BYTES, Parts, count, index_at};
 use crate::spool::Span;
 use crate::{Error, Result, Spool};
 
-const CLOSED: Error = Error::Refused(Errno::BADF, "a file cannot be written once it is being saved");
+const CLOSED: Error =
+    Error::Refused(Errno::BADF, "a file cannot be written once it is being saved");
 
 pub(crate) struct Draft {
     bucket: Arc<Bucket>,
@@ -135,7 +138,9 @@ impl Draft {
     }
 
     fn send_ahead(&self, state: &mut State, indices: Range<usize>) {
-        if !indices.is_empty() && let Some(parts) = self.parts(state) {
+        if !indices.is_empty()
+            && let Some(parts) = self.parts(state)
+        {
             parts.send_ahead(indices, state.size);
         }
     }

@@ -168,7 +168,15 @@ impl Filesystem for Binding {
     }
 
     /// Objects have no mode, owner or date to set. Those are ignored, so that `cp -p` works.
-    fn setattr(&self, _: &Request, inode: INodeNo, changes: SetAttr, _: Option<FileHandle>, _: bool, reply: ReplyAttr) {
+    fn setattr(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        changes: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
         let change = |volume: &Volume| {
             changes.size.map_or(Ok(()), |size| volume.resize(inode.0, size))?;
             volume.attributes(inode.0)
@@ -176,11 +184,32 @@ impl Filesystem for Binding {
         answer_attributes(reply, self.call(inode, change));
     }
 
-    fn mknod(&self, _: &Request, _: INodeNo, _: &OsStr, _: FileType, _: Mode, _: Mode, _: u32, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+    fn mknod(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: &OsStr,
+        _: FileType,
+        _: Mode,
+        _: Mode,
+        _: u32,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
         reply.error(Errno::EPERM);
     }
 
-    fn symlink(&self, _: &Request, _: INodeNo, _: &OsStr, _: &Path, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+    fn symlink(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: &OsStr,
+        _: &Path,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
         reply.error(Errno::EPERM);
     }
 
@@ -188,7 +217,17 @@ impl Filesystem for Binding {
         reply.error(Errno::EPERM);
     }
 
-    fn mkdir(&self, _: &Request, folder: INodeNo, name: &OsStr, _: Mode, _: Mode, _: Owner, _: &[SecurityContext<'_>], reply: ReplyEntry) {
+    fn mkdir(
+        &self,
+        _: &Request,
+        folder: INodeNo,
+        name: &OsStr,
+        _: Mode,
+        _: Mode,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
         answer_entry(reply, self.call(folder, |it| it.make_folder(folder.0, text(name)?)));
     }
 
@@ -209,7 +248,17 @@ impl Filesystem for Binding {
     }
 
     /// Both names have been looked up, and so are UTF-8.
-    fn rename(&self, request: &Request, folder: INodeNo, name: &OsStr, new_folder: INodeNo, new_name: &OsStr, flags: RenameFlags, _: Option<Owner>, reply: ReplyEmpty) {
+    fn rename(
+        &self,
+        request: &Request,
+        folder: INodeNo,
+        name: &OsStr,
+        new_folder: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
         }
@@ -234,10 +283,25 @@ impl Filesystem for Binding {
         }
     }
 
-    fn create(&self, request: &Request, folder: INodeNo, name: &OsStr, _: Mode, _: Mode, flags: OpenFlags, _: bool, _: Owner, _: &[SecurityContext<'_>], reply: ReplyCreate) {
+    fn create(
+        &self,
+        request: &Request,
+        folder: INodeNo,
+        name: &OsStr,
+        _: Mode,
+        _: Mode,
+        flags: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
         // Only a writer that would have emptied an existing file may replace one that appears meanwhile.
-        let is_exclusive = has(flags, OFlags::EXCL) || has(flags, OFlags::APPEND) && !has(flags, OFlags::TRUNC);
-        match self.call(folder, |it| it.create(request.pid(), (folder.0, text(name)?), is_exclusive)) {
+        let is_exclusive =
+            has(flags, OFlags::EXCL) || has(flags, OFlags::APPEND) && !has(flags, OFlags::TRUNC);
+        match self
+            .call(folder, |it| it.create(request.pid(), (folder.0, text(name)?), is_exclusive))
+        {
             Ok((it, handle)) => {
                 let (handle, flags) = (FileHandle(handle), open_flags(it.kind));
                 reply.created(&NEVER, &to_kernel(&it), Generation(0), handle, flags);
@@ -246,7 +310,17 @@ impl Filesystem for Binding {
         }
     }
 
-    fn read(&self, _: &Request, inode: INodeNo, handle: FileHandle, offset: u64, len: u32, _: OpenFlags, _: Option<LockOwner>, reply: ReplyData) {
+    fn read(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        len: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
         self.serve(|volume| async move {
             match volume.read(handle.0, offset, len).await {
                 Ok(bytes) => reply.data(&bytes),
@@ -255,14 +329,32 @@ impl Filesystem for Binding {
         });
     }
 
-    fn write(&self, request: &Request, inode: INodeNo, handle: FileHandle, offset: u64, bytes: &[u8], _: WriteFlags, _: OpenFlags, _: Option<LockOwner>, reply: ReplyWrite) {
+    fn write(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        offset: u64,
+        bytes: &[u8],
+        _: WriteFlags,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
         match self.call(inode, |it| it.write(request.pid(), handle.0, offset, bytes)) {
             Ok(()) => reply.written(bytes.len() as u32),
             Err(errno) => reply.error(errno),
         }
     }
 
-    fn flush(&self, request: &Request, inode: INodeNo, handle: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+    fn flush(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        _: LockOwner,
+        reply: ReplyEmpty,
+    ) {
         let thread = request.pid();
         self.serve(|volume| async move {
             let flushed = volume.flush(thread, handle.0).await;
@@ -270,7 +362,16 @@ impl Filesystem for Binding {
         });
     }
 
-    fn release(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, _: Option<LockOwner>, _: bool, reply: ReplyEmpty) {
+    fn release(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
         let _context = self.runtime.enter();
         self.volume.release(handle.0);
         reply.ok();
@@ -287,7 +388,14 @@ impl Filesystem for Binding {
         }
     }
 
-    fn readdir(&self, _: &Request, inode: INodeNo, handle: FileHandle, from: u64, mut reply: ReplyDirectory) {
+    fn readdir(
+        &self,
+        _: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        from: u64,
+        mut reply: ReplyDirectory,
+    ) {
         self.serve(|volume| async move {
             let entries = match volume.list(handle.0, from).await {
                 Ok(entries) => entries,
@@ -302,7 +410,14 @@ impl Filesystem for Binding {
         });
     }
 
-    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
+    fn releasedir(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        handle: FileHandle,
+        _: OpenFlags,
+        reply: ReplyEmpty,
+    ) {
         self.volume.release(handle.0);
         reply.ok();
     }
@@ -313,11 +428,33 @@ impl Filesystem for Binding {
         reply.statfs(blocks, blocks, blocks, 0, 0, UNIT, 255, UNIT);
     }
 
-    fn getlk(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, _: u64, _: u64, _: LockType, reply: ReplyLock) {
+    fn getlk(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: LockOwner,
+        _: u64,
+        _: u64,
+        _: LockType,
+        reply: ReplyLock,
+    ) {
         reply.error(Errno::ENOLCK);
     }
 
-    fn setlk(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, _: u64, _: u64, _: LockType, _: u32, _: bool, reply: ReplyEmpty) {
+    fn setlk(
+        &self,
+        _: &Request,
+        _: INodeNo,
+        _: FileHandle,
+        _: LockOwner,
+        _: u64,
+        _: u64,
+        _: LockType,
+        _: u32,
+        _: bool,
+        reply: ReplyEmpty,
+    ) {
         reply.error(Errno::ENOLCK);
     }
 }

@@ -93,7 +93,9 @@ impl Parts {
     pub(crate) fn send_ahead(self: &Arc<Self>, indices: Range<usize>, size: u64) {
         for index in indices {
             if !self.part(index).is_queued.swap(true, SeqCst) {
-                tokio::spawn(self.ended.clone().run_until_cancelled_owned(self.clone().send(index, size)));
+                tokio::spawn(
+                    self.ended.clone().run_until_cancelled_owned(self.clone().send(index, size)),
+                );
             }
         }
     }
@@ -102,7 +104,9 @@ impl Parts {
     pub(crate) async fn send_all(self: &Arc<Self>, size: u64) -> Result<Vec<PartInfo>> {
         let sends = (0..count(size)).map(|index| {
             let send = self.ended.clone().run_until_cancelled_owned(self.clone().send(index, size));
-            async { AbortOnDropHandle::new(tokio::spawn(send)).await.ok().flatten().ok_or(Errno::IO)? }
+            async {
+                AbortOnDropHandle::new(tokio::spawn(send)).await.ok().flatten().ok_or(Errno::IO)?
+            }
         });
         try_join_all(sends).await
     }

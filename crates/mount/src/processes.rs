@@ -70,12 +70,14 @@ impl Procfs {
         while let Some(Ok(entry)) = descriptors.read() {
             let (name, Ok(folder)) = (entry.file_name(), descriptors.fd()) else { continue };
             // With this flag no file system is asked, so a dead one cannot hang the call.
-            let is_it = statx(folder, name, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).is_ok_and(|it| {
-                it.stx_ino == inode
-                    && self.device.get() == Some(&makedev(it.stx_dev_major, it.stx_dev_minor))
-            });
+            let is_it =
+                statx(folder, name, AtFlags::STATX_DONT_SYNC, StatxFlags::INO).is_ok_and(|it| {
+                    it.stx_ino == inode
+                        && self.device.get() == Some(&makedev(it.stx_dev_major, it.stx_dev_minor))
+                });
             let link = || statat(folder, name, AtFlags::SYMLINK_NOFOLLOW);
-            if is_it && link().is_ok_and(|it| Mode::from_raw_mode(it.st_mode).contains(Mode::WUSR)) {
+            if is_it && link().is_ok_and(|it| Mode::from_raw_mode(it.st_mode).contains(Mode::WUSR))
+            {
                 return true;
             }
         }
@@ -144,7 +146,13 @@ fn begun_between(first: Moment, last: Moment) -> Vec<Thread> {
 /// The first number on a line of `/proc/ID/status`.
 fn status(thread: Thread, label: &str) -> Option<u32> {
     let status = read(&format!("/proc/{thread}/status"))?;
-    status.lines().find_map(|line| line.strip_prefix(label))?.split_whitespace().next()?.parse().ok()
+    status
+        .lines()
+        .find_map(|line| line.strip_prefix(label))?
+        .split_whitespace()
+        .next()?
+        .parse()
+        .ok()
 }
 
 /// The exit code in `/proc/ID/stat`, if its flags say that it is ending. The name before them may hold anything.

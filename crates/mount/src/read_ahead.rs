@@ -167,7 +167,8 @@ impl ReadAhead {
 impl Run {
     fn takes(&self, offset: u64) -> bool {
         let fetched = self.pieces.back().map_or(0, |it| it.range.end);
-        (self.read.end.saturating_sub(2 * SLACK)..=fetched.max(self.read.end + SLACK)).contains(&offset)
+        (self.read.end.saturating_sub(2 * SLACK)..=fetched.max(self.read.end + SLACK))
+            .contains(&offset)
     }
 
     fn advance(&mut self, range: &Range<u64>, now: Instant) {
@@ -194,7 +195,9 @@ async fn gather(pieces: Vec<Piece>, range: &Range<u64>) -> Option<Bytes> {
     }
     let mut joined = BytesMut::new();
     for piece in &pieces {
-        let within = |offset: u64| (offset.clamp(piece.range.start, piece.range.end) - piece.range.start) as usize;
+        let within = |offset: u64| {
+            (offset.clamp(piece.range.start, piece.range.end) - piece.range.start) as usize
+        };
         let bytes = piece.bytes.clone().await?.slice(within(range.start)..within(range.end));
         if pieces.len() == 1 {
             return Some(bytes);
@@ -204,7 +207,11 @@ async fn gather(pieces: Vec<Piece>, range: &Range<u64>) -> Option<Bytes> {
     Some(joined.freeze())
 }
 
-async fn fetch(bucket: &Bucket, Version { name, info }: &Version, range: Range<u64>) -> Result<Bytes> {
+async fn fetch(
+    bucket: &Bucket,
+    Version { name, info }: &Version,
+    range: Range<u64>,
+) -> Result<Bytes> {
     let (range, version) = (Some(range.into()), Some(info.version));
     let options = GetOptions { range, version, ..GetOptions::default() };
     let download = bucket.client.get(&bucket.name, name, options).await?;

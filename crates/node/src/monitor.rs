@@ -11,7 +11,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::endpoint::{self, EndpointState};
 use crate::metrics::Basics;
-use crate::{Error, Role, listen};
+use crate::{Error, listen};
 
 /// The last line of each probe's answer, which tells a node from another program on its port.
 pub fn signature(name: &str, pid: u32) -> String {
@@ -28,11 +28,11 @@ pub struct Monitor {
 impl Monitor {
     /// Starts with the metrics that every server has. With no `address`, it serves them nowhere.
     pub fn start(
-        (role, name): (Role, &str),
+        (role, name): (impl ToString, &str),
         address: Option<SocketAddr>,
         budget: &Budget,
     ) -> Result<Self, Error> {
-        let version = env!("CARGO_PKG_VERSION");
+        let (role, version) = (role.to_string(), env!("CARGO_PKG_VERSION"));
         let labels = [("role", role.as_str()), ("name", name), ("version", version)];
         let info = Info::new(labels.map(|(label, value)| (label, value.to_owned())));
         let signature = signature(name, std::process::id());

@@ -16,7 +16,12 @@ const CHANGES: &str = "
 fn lay_out(scene: &Scene) -> impl Fn() {
     let names = ["folder/in/a", "moved", "removed", "replaced"];
     names.iter().for_each(|name| scene.put(name, name));
-    move || assert_eq!((scene.names(), scene.text("replaced").unwrap()), (names.map(String::from).into(), "replaced".into()))
+    move || {
+        assert_eq!(
+            (scene.names(), scene.text("replaced").unwrap()),
+            (names.map(String::from).into(), "replaced".into())
+        )
+    }
 }
 
 #[test]
@@ -48,15 +53,20 @@ fn p2_a_a_job_that_fails_or_is_stopped_changes_nothing() {
             assert_eq!(failed(&mut scene.job(&format!("{CHANGES}; {ending}"))).0, code);
             is_untouched();
         }
-        for (name, sent, code) in [("term", Signal::TERM, Some(130)), ("kill", Signal::KILL, None)] {
-            let wait = format!("trap 'exit 0' TERM; echo $$ > $L/pid; : > $L/{name}; while sleep 0.05; do :; done");
+        for (name, sent, code) in [("term", Signal::TERM, Some(130)), ("kill", Signal::KILL, None)]
+        {
+            let wait = format!(
+                "trap 'exit 0' TERM; echo $$ > $L/pid; : > $L/{name}; while sleep 0.05; do :; done"
+            );
             let mut job = scene.job(&format!("{CHANGES}; {wait}")).job();
             scene.await_sign(name);
             signal(&job, sent);
             assert_eq!(job.wait().unwrap().code(), code);
             let pid = fs::read_to_string(scene.cluster.dir().join("pid")).unwrap();
             let has_ended = || fs::read_link(format!("/proc/{}/exe", pid.trim())).is_err();
-            wait_until("nothing is left", || has_ended() && !scene.is_mounted() && !scene.dir.exists());
+            wait_until("nothing is left", || {
+                has_ended() && !scene.is_mounted() && !scene.dir.exists()
+            });
             is_untouched();
         }
     });
@@ -72,9 +82,11 @@ fn files_are_saved_in_the_order_of_their_last_close_or_rename() {
             echo again >> y; exec 3>&-; mv tmp renamed; head -c 9M /dev/zero > tmp; mv tmp large",
         );
         let mut watch = scene.cluster.command();
-        let mut watch = watch.args(["watch", "kh://video", "--from", "start"]).stdout(Stdio::piped()).job();
+        let mut watch =
+            watch.args(["watch", "kh://video", "--from", "start"]).stdout(Stdio::piped()).job();
         let lines = BufReader::new(watch.stdout.take().unwrap()).lines().take(8);
-        let order = Vec::from_iter(lines.map(|it| it.unwrap().rsplit(' ').next().unwrap().to_owned()));
+        let order =
+            Vec::from_iter(lines.map(|it| it.unwrap().rsplit(' ').next().unwrap().to_owned()));
         assert_eq!(order, ["old", "z", "x", "y", "list", "renamed", "large", "old"]);
     });
 }
@@ -86,7 +98,10 @@ fn a_save_that_fails_says_which_were_made_and_removes_nothing() {
         let script = "set -C; rm old; echo > a; echo > b; echo > c; echo 1 | $K cp - kh://video/b";
         let (code, said) = failed(&mut scene.job(script));
         assert!(code == 4 && said.contains("saved kh://video/a\n"), "{said}");
-        assert!(said.contains("1 of its 4 changes") && said.contains("video/b is unchanged"), "{said}");
+        assert!(
+            said.contains("1 of its 4 changes") && said.contains("video/b is unchanged"),
+            "{said}"
+        );
         assert_eq!(scene.names(), ["a", "b", "old"]);
         assert_eq!(scene.text("b").unwrap(), "1\n");
     });
@@ -98,7 +113,10 @@ fn saved_files_can_be_swapped_and_rotated() {
         ["a", "b", "c"].iter().for_each(|name| scene.put(name, name));
         scene.run("mv a t; mv b a; mv t b; mv c c.1; echo -n new > c; mv c.1 c.2; mv a x; mv x a");
         assert_eq!(scene.names(), ["a", "b", "c", "c.2"]);
-        assert_eq!(["a", "b", "c", "c.2"].map(|it| scene.text(it).unwrap()), ["b", "a", "new", "c"]);
+        assert_eq!(
+            ["a", "b", "c", "c.2"].map(|it| scene.text(it).unwrap()),
+            ["b", "a", "new", "c"]
+        );
     });
 }
 

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod guides;
 mod jobs;
 mod names;
 mod reading;

@@ -63,14 +63,18 @@ fn what_cannot_be_done_safely_is_refused_and_changes_nothing() {
         let _mount = scene.mount(&["--read-only"]);
         assert_eq!(errno(fs::write(&a, "new")), Errno::ROFS);
         assert_eq!(errno(fs::remove_file(&a)), Errno::ROFS);
-        assert_eq!((scene.names(), scene.text("in/a").unwrap()), (vec!["in/a".into()], "old".into()));
+        assert_eq!(
+            (scene.names(), scene.text("in/a").unwrap()),
+            (vec!["in/a".into()], "old".into())
+        );
     });
 }
 
 #[test]
 fn a_mount_that_cannot_begin_says_why() {
     scene(|scene| {
-        let (code, said) = failed(scene.cluster.command().args(["mount", "kh://none"]).arg(&scene.dir));
+        let (code, said) =
+            failed(scene.cluster.command().args(["mount", "kh://none"]).arg(&scene.dir));
         assert!(code == 3 && said.contains("kh://none"), "{said}");
         let said = failed(scene.command("mount").args(["--spool", "/none"])).1;
         assert!(said.contains("cannot spool in /none"), "{said}");

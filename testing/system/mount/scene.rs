@@ -79,7 +79,8 @@ impl Scene {
     pub(crate) fn put(&self, name: &str, bytes: impl AsRef<[u8]>) {
         let mut command = self.cluster.command();
         let size = bytes.as_ref().len().to_string();
-        let mut put = command.args(["cp", "-", &url(name), "--size", &size]).stdin(Stdio::piped()).job();
+        let mut put =
+            command.args(["cp", "-", &url(name), "--size", &size]).stdin(Stdio::piped()).job();
         put.stdin.take().unwrap().write_all(bytes.as_ref()).unwrap();
         assert!(put.wait().unwrap().success());
     }

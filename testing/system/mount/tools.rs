@@ -20,7 +20,9 @@ fn compare(scene: &Scene, script: &str) {
     let script = |folder| format!("mkdir {folder}; cd {folder}\n{script}");
     let dir = scene.cluster.dir();
     let mut local = Command::new("bash");
-    succeeded(local.args(["-ec", &script("local")]).current_dir(dir).env("L", dir).output().unwrap());
+    succeeded(
+        local.args(["-ec", &script("local")]).current_dir(dir).env("L", dir).output().unwrap(),
+    );
     scene.run(&script("job"));
     let _mount = scene.mount(&[]);
     scene.bash(&script("mount"));
@@ -56,12 +58,16 @@ fn files_can_be_mapped_but_only_a_job_writes_through_a_mapping() {
         scene.put("a", "mapped");
         let python = |code: &str| format!("python3 -c \"import mmap, os; {code}\"");
         let read = python("print(mmap.mmap(os.open('a', 0), 0, prot=mmap.PROT_READ)[:].decode())");
-        let write = python("f = open('b', 'w+'); f.truncate(3); mmap.mmap(f.fileno(), 3)[:] = b'new'");
+        let write =
+            python("f = open('b', 'w+'); f.truncate(3); mmap.mmap(f.fileno(), 3)[:] = b'new'");
         assert_eq!(scene.run(&read), "mapped\n");
         // Kernels before 6.6 refuse it there too.
         let output = scene.job(&write).output().unwrap();
         assert_eq!(scene.text("b").as_deref(), output.status.success().then_some("new"));
-        assert!(output.status.success() || String::from_utf8_lossy(&output.stderr).contains("No such device"));
+        assert!(
+            output.status.success()
+                || String::from_utf8_lossy(&output.stderr).contains("No such device")
+        );
         let _mount = scene.mount(&[]);
         assert_eq!(scene.bash(&read), "mapped\n");
         assert!(crate::scene::failed(&mut scene.shell("sh", &write)).1.contains("No such device"));

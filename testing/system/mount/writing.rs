@@ -85,8 +85,11 @@ fn shells_and_forked_writers_save_once_and_whole() {
                 ("{ /bin/echo a; /bin/false; $K cat kh://video/f; echo b; } > f", "a\noldb\n"),
                 ("exec 3> f; (echo a >&3); $K cat kh://video/f >&3; exec 3>&-", "a\nold"),
                 // The one that opened it is gone before its child writes.
-                ("mkfifo $L/go; (exec > f; echo a; { read x < $L/go; echo b; } &); \
-                  [ $($K cat kh://video/f) = old ]; s=$?; echo > $L/go; rm $L/go; exit $s", "a\nb\n"),
+                (
+                    "mkfifo $L/go; (exec > f; echo a; { read x < $L/go; echo b; } &); \
+                  [ $($K cat kh://video/f) = old ]; s=$?; echo > $L/go; rm $L/go; exit $s",
+                    "a\nb\n",
+                ),
             ] {
                 scene.put("f", "old");
                 succeeded(scene.shell(shell, script).output().unwrap());
@@ -129,7 +132,9 @@ fn a_full_spool_saves_nothing_though_the_writer_ignores_it() {
         let spool = scene.cluster.dir().join("spool");
         fs::create_dir(&spool).unwrap();
         let mut tmpfs = Command::new("mount");
-        succeeded(tmpfs.args(["-t", "tmpfs", "-o", "size=1M", "none"]).arg(&spool).output().unwrap());
+        succeeded(
+            tmpfs.args(["-t", "tmpfs", "-o", "size=1M", "none"]).arg(&spool).output().unwrap(),
+        );
         let mut mount = scene.mount(&["--spool", spool.to_str().unwrap()]);
         scene.put("a", "old");
         let mut file = File::create(scene.path("a")).unwrap();
@@ -150,7 +155,8 @@ fn a_full_spool_saves_nothing_though_the_writer_ignores_it() {
 fn a_mount_that_is_killed_saves_nothing_and_is_swept_away() {
     scene(|scene| {
         let mount = scene.mount(&[]);
-        let _writer = scene.shell("bash", "exec > a; echo half; : > $L/open; exec sleep 1000").job();
+        let _writer =
+            scene.shell("bash", "exec > a; echo half; : > $L/open; exec sleep 1000").job();
         scene.await_sign("open");
         drop(mount);
         wait_until("the mount and its folder are gone", || {

@@ -20,6 +20,7 @@ mod mb;
 mod mirror;
 mod mount;
 mod mv;
+mod notify;
 mod policy;
 mod presign;
 mod profile;
@@ -77,6 +78,8 @@ pub(crate) enum Command {
     Ls(ls::Args),
     /// Follow the changes to a bucket that keeps a feed
     Watch(watch::Args),
+    /// Post a bucket's changes to an HTTP endpoint, as S3's events
+    Notify(notify::Args),
     /// Search a bucket's access log
     Log(log::Args),
     /// Add up the objects under a folder
@@ -157,6 +160,7 @@ impl Command {
             Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),
             Self::Ls(args) => runtime::block_on(Some(1), ls::run(args)),
             Self::Watch(args) => runtime::block_on(Some(1), watch::run(args)),
+            Self::Notify(args) => runtime::block_on(Some(CLIENT_THREADS), notify::run(args)),
             Self::Log(args) => runtime::block_on(Some(CLIENT_THREADS), log::run(args)),
             Self::Du(args) => runtime::block_on(Some(1), du::run(args)),
             Self::Quota(args) => runtime::block_on(Some(1), quota::run(args)),
@@ -195,6 +199,7 @@ impl Command {
             }
             Self::Serve(_) | Self::Gateway(_) | Self::Storage(_) | Self::Keeper(_) => Level::INFO,
             Self::Mirror(args) if args.serves() => Level::INFO,
+            Self::Notify(args) if !args.forget => Level::INFO,
             Self::S3(args) if args.is_node() => Level::INFO,
             Self::Catalog(args) if args.serves() => Level::INFO,
             _ => Level::WARN,

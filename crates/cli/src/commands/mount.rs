@@ -86,7 +86,11 @@ pub(crate) async fn run(RunArgs { place, command }: RunArgs) -> anyhow::Result<(
             return Err(anyhow::Error::new(Interrupted).context("nothing was saved"));
         }
         ensure!(status.success(), failure(status));
-        ensure!(mount.is_attached(), "{} was unmounted during the job, so nothing was saved", place.dir.display());
+        ensure!(
+            mount.is_attached(),
+            "{} was unmounted during the job, so nothing was saved",
+            place.dir.display()
+        );
         volume.commit().await.map_err(|it| explain(&place.url, *it))
     };
     let outcome = outcome.await;
@@ -139,11 +143,15 @@ fn failure(status: ExitStatus) -> JobFailed {
     JobFailed { status, code: code as u8 }
 }
 
-fn explain(url: &Url, Unfinished { saved, removed, failed, error, left }: Unfinished) -> anyhow::Error {
+fn explain(
+    url: &Url,
+    Unfinished { saved, removed, failed, error, left }: Unfinished,
+) -> anyhow::Error {
     for (verb, names) in [("saved", &saved), ("removed", &removed)] {
         names.iter().for_each(|it| complain(format_args!("{verb} {}", url.with_name(it.clone()))));
     }
-    let fate = if error.is_outcome_unknown() { "may or may not be changed" } else { "is unchanged" };
+    let fate =
+        if error.is_outcome_unknown() { "may or may not be changed" } else { "is unchanged" };
     let made = saved.len() + removed.len();
     with_cause(error).context(format!(
         "the job succeeded, but only {made} of its {} changes were saved, and {} {fate}",

@@ -62,13 +62,18 @@ impl Volume {
             Node::Closed(..) => return Err(Errno::STALE.into()),
             Node::Saved(version) if access == Access::Read => {
                 let (client, bucket) = (&self.bucket.client, &self.bucket.name);
-                let _kept = Arc::new(client.keep_version(bucket, &version.name, version.info.version));
-                return Ok((self.state.lock().add_handle(Open::Saved { version, _kept }), Kind::Saved));
+                let _kept =
+                    Arc::new(client.keep_version(bucket, &version.name, version.info.version));
+                return Ok((
+                    self.state.lock().add_handle(Open::Saved { version, _kept }),
+                    Kind::Saved,
+                ));
             }
             Node::Saved(version) => {
                 let state = &mut *self.state.lock();
                 let name = state.unsaved.name_of(inode, &version);
-                let is_offered = replaces(&version) && state.inodes.offer_blank(thread, name, &version);
+                let is_offered =
+                    replaces(&version) && state.inodes.offer_blank(thread, name, &version);
                 return Err(if is_offered { Errno::STALE.into() } else { IN_PLACE });
             }
             Node::Blank(version) => {
@@ -140,7 +145,9 @@ impl Volume {
     /// Reads up to `len` bytes. It gives fewer only at the end of the file.
     pub async fn read(&self, handle: Handle, offset: u64, len: u32) -> Result<Bytes> {
         match self.opened(handle)? {
-            Open::Saved { version, .. } => self.read_ahead.read(handle, &version, offset, len).await,
+            Open::Saved { version, .. } => {
+                self.read_ahead.read(handle, &version, offset, len).await
+            }
             Open::Draft { written, .. } => written.draft.read(offset, len),
             Open::Folder(_) => Err(Errno::ISDIR.into()),
         }
@@ -208,7 +215,9 @@ impl Volume {
     pub fn release(&self, handle: Handle) {
         self.read_ahead.close(handle);
         let state = &mut *self.state.lock();
-        let Some(Open::Draft { written, can_write }) = state.handles.remove(&handle) else { return };
+        let Some(Open::Draft { written, can_write }) = state.handles.remove(&handle) else {
+            return;
+        };
         let (handles, writing) = written.count_handle(can_write, -1);
         let draft = &written.draft;
         if self.is_for_job() && can_write && writing == 0 {

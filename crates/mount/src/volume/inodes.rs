@@ -139,12 +139,18 @@ impl Inodes {
 
     /// Has `thread` find a blank when it next looks up `name`, which shows `version`. Fails if it was offered one
     /// already, and so has come to the version by another way than its name.
-    pub(super) fn offer_blank(&mut self, thread: Thread, name: String, version: &Arc<Version>) -> bool {
+    pub(super) fn offer_blank(
+        &mut self,
+        thread: Thread,
+        name: String,
+        version: &Arc<Version>,
+    ) -> bool {
         self.blanks.retain(|_, it| it.made_at.elapsed() < BLANKS_LAST);
         if self.blanks.remove(&thread).is_some_and(|it| Arc::ptr_eq(&it.version, version)) {
             return false;
         }
-        let blank = Blank { inode: self.unused(), name, version: version.clone(), made_at: Instant::now() };
+        let blank =
+            Blank { inode: self.unused(), name, version: version.clone(), made_at: Instant::now() };
         self.blanks.insert(thread, blank);
         true
     }

@@ -15,7 +15,8 @@ const CLOSING_TIME: Duration = Duration::from_secs(10);
 
 const FILES_AT_ONCE: usize = 32;
 
-const STILL_OPEN: Error = Error::Refused(Errno::BUSY, "a process that the job left is still writing it");
+const STILL_OPEN: Error =
+    Error::Refused(Errno::BUSY, "a process that the job left is still writing it");
 
 /// A commit that stopped before its end.
 #[derive(Debug)]
@@ -49,7 +50,8 @@ impl Volume {
         };
         let outcome = self.apply_all(&changes).await.map_err(|(done, failed, error)| {
             let names = |removed: bool| {
-                let done = changes[..done].iter().filter(|it| matches!(it.1, Change::Remove) == removed);
+                let done =
+                    changes[..done].iter().filter(|it| matches!(it.1, Change::Remove) == removed);
                 done.map(|it| it.0.clone()).collect()
             };
             let (failed, left) = (changes[failed].0.clone(), changes.len() - done - 1);

@@ -121,14 +121,20 @@ impl Listing {
             self.has_marker = true;
         } else if name.is_empty() || DOTS.contains(&name) || name.contains('\0') {
             self.has_unfit_names = true;
-            tracing::warn!("{:?} is left out of its folder, because it cannot be a path", entry.name);
+            tracing::warn!(
+                "{:?} is left out of its folder, because it cannot be a path",
+                entry.name
+            );
         } else if !self.hidden.contains(rest) {
             self.stems.retain(|it| name.starts_with(it));
             if folder.is_none() {
                 self.stems.push(name.to_owned());
                 self.entries.push_back((name.to_owned(), Kind::Saved));
             } else if self.stems.iter().any(|it| it == name) {
-                tracing::warn!("the folder {:?} is hidden by an object of the same name", entry.name);
+                tracing::warn!(
+                    "the folder {:?} is hidden by an object of the same name",
+                    entry.name
+                );
             } else {
                 self.entries.push_back((name.to_owned(), Kind::Folder));
             }

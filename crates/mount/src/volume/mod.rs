@@ -244,7 +244,8 @@ impl Volume {
     }
 
     fn describe(&self, inode: Inode, node: &Node) -> Attributes {
-        let date = |it: &Version| SystemTime::UNIX_EPOCH + Duration::from_millis(it.info.modified_ms);
+        let date =
+            |it: &Version| SystemTime::UNIX_EPOCH + Duration::from_millis(it.info.modified_ms);
         let (kind, size, modified) = match node {
             Node::Folder(_) => (Kind::Folder, 0, self.began),
             Node::Saved(it) => (Kind::Saved, it.info.size, date(it)),

@@ -96,8 +96,14 @@ impl Volume {
         self.remove_version(&version).await
     }
 
-    pub(super) async fn copy(&self, from: &Version, to: &str, condition: Option<Condition>) -> Result<()> {
-        let (client, bucket, type_of) = (&self.bucket.client, &self.bucket.name, self.bucket.content_type);
+    pub(super) async fn copy(
+        &self,
+        from: &Version,
+        to: &str,
+        condition: Option<Condition>,
+    ) -> Result<()> {
+        let (client, bucket, type_of) =
+            (&self.bucket.client, &self.bucket.name, self.bucket.content_type);
         let mut metadata = from.info.metadata.clone().unwrap_or_default();
         // So `a.m3u8.tmp` becomes a playlist.
         if metadata.content_type == type_of(&from.name).unwrap_or_default() {

@@ -101,7 +101,8 @@ impl Unsaved {
     /// The changes to the names that begin with `prefix`, with the rest of each name.
     pub(super) fn under(&self, prefix: &str) -> impl Iterator<Item = (&str, Owner, &Change)> {
         let later = self.changes.range((prefix.to_owned(), Owner::Job)..);
-        later.map_while(move |((name, owner), it)| Some((name.strip_prefix(prefix)?, *owner, &it.1)))
+        later
+            .map_while(move |((name, owner), it)| Some((name.strip_prefix(prefix)?, *owner, &it.1)))
     }
 
     pub(super) fn has_folder(&self, prefix: &str) -> bool {
