@@ -90,7 +90,7 @@ impl Draft {
         state.size = size;
         if size == 0 {
             // Whatever was missing from it is gone too.
-            state.flaw.take_if(|it| !matches!(it, Error::Refused(..)));
+            state.flaw = None;
         }
         Ok(())
     }

@@ -170,15 +170,17 @@ impl Filesystem for Binding {
     /// Objects have no mode, owner or date to set. Those are ignored, so that `cp -p` works.
     fn setattr(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         changes: SetAttr,
-        _: Option<FileHandle>,
+        handle: Option<FileHandle>,
         _: bool,
         reply: ReplyAttr,
     ) {
         let change = |volume: &Volume| {
-            changes.size.map_or(Ok(()), |size| volume.resize(inode.0, size))?;
+            changes.size.map_or(Ok(()), |size| {
+                volume.resize(request.pid(), inode.0, handle.map(|it| it.0), size)
+            })?;
             volume.attributes(inode.0)
         };
         answer_attributes(reply, self.call(inode, change));
@@ -275,7 +277,8 @@ impl Filesystem for Binding {
         let access = match flags.acc_mode() {
             _ if has(flags, OFlags::TRUNC) => Access::Replace,
             OpenAccMode::O_RDONLY => Access::Read,
-            _ => Access::Write,
+            OpenAccMode::O_WRONLY if !has(flags, OFlags::APPEND) => Access::Write,
+            _ => Access::Edit,
         };
         match self.call(inode, |it| it.open(request.pid(), inode.0, access)) {
             Ok((handle, kind)) => reply.opened(FileHandle(handle), open_flags(kind)),

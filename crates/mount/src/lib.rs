@@ -7,6 +7,7 @@ mod draft;
 mod error;
 mod fuse;
 mod mount;
+mod numbers;
 mod parts;
 mod processes;
 mod read_ahead;
@@ -15,6 +16,7 @@ mod volume;
 
 pub use error::{Error, Result};
 pub use mount::Mount;
-pub use processes::{Moment, Processes, Procfs, Thread};
+pub use numbers::{Handle, Inode, ROOT, Thread};
+pub use processes::{Fate, Moment, Processes, Procfs};
 pub use spool::{Spool, SpoolFolder, Spools};
-pub use volume::{Access, Attributes, Handle, Inode, Kind, Options, Saving, Unfinished, Volume};
+pub use volume::{Access, Attributes, Kind, Options, Saving, Unfinished, Volume};

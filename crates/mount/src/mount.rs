@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use tokio_util::sync::CancellationToken;
 
 use crate::fuse::Binding;
-use crate::{Procfs, Volume};
+use crate::{Procfs, ROOT, Volume};
 
 /// They take the kernel's calls, and wait only for the spool.
 const THREADS: usize = 4;
@@ -46,7 +46,7 @@ struct Sweeper(Child);
 
 impl Mount {
     /// Mounts `volume` on `folder`, which must be empty. If there is none, it is made, and removed
-    /// again at the end. `processes` is what the volume was given, if it saves files at their close.
+    /// again at the end. `processes` is what the volume was given.
     ///
     /// Call it inside a tokio runtime.
     pub fn new(
@@ -64,7 +64,7 @@ impl Mount {
         let mut config = Config::default();
         config.n_threads = Some(THREADS);
         config.mount_options = vec![
-            MountOption::FSName(volume.url(Volume::ROOT, "")),
+            MountOption::FSName(volume.url(ROOT, "")),
             MountOption::Subtype("keelhaul".to_owned()),
             MountOption::NoAtime,
             if is_read_only { MountOption::RO } else { MountOption::RW },

@@ -11,10 +11,18 @@ use std::time::{Duration, Instant};
 use rustix::fs::{AtFlags, Dir, Mode, OFlags, StatxFlags, makedev, statat, statx};
 use rustix::process::geteuid;
 
-use crate::Inode;
+use crate::{Inode, Thread};
 
-/// The id of the thread that has made a call. It is 0 if the mount cannot see that thread.
-pub type Thread = u32;
+/// What is becoming of a process that closes a file.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It goes on, or exits with 0.
+    Sound,
+    /// It exits with a failure, or nothing can be found out.
+    Failed,
+    /// A signal has ended it.
+    Killed,
+}
 
 /// A point in the order in which processes begin.
 #[derive(Clone, Copy, Debug)]
@@ -30,8 +38,8 @@ pub trait Processes: Send + Sync {
     /// The process that `thread` is part of.
     fn process_of(&self, thread: Thread) -> Option<u32>;
 
-    /// Whether `thread` is ending, because its process was killed or has exited with a failure.
-    fn is_failing(&self, thread: Thread) -> bool;
+    /// What is becoming of the process of `thread`, which waits for an answer.
+    fn fate(&self, thread: Thread) -> Fate;
 
     /// The present.
     fn now(&self) -> Moment;
@@ -57,6 +65,7 @@ const FEW_IDS: u32 = 64;
 const MOST_LOOKS: usize = 8;
 
 const PF_EXITING: u64 = 0x4;
+const SIGNAL_BITS: u32 = 0x7f;
 
 impl Procfs {
     pub(crate) fn set_device(&self, device: u64) {
@@ -90,14 +99,15 @@ impl Processes for Procfs {
         status(thread, "Tgid:")
     }
 
-    fn is_failing(&self, thread: Thread) -> bool {
-        // The thread waits for our answer, so it is there. If it cannot be read, nothing is known.
-        let Some(ending) = read(&format!("/proc/{thread}/stat")).and_then(|it| ending(&it)) else {
-            return true;
-        };
+    fn fate(&self, thread: Thread) -> Fate {
         // Another user's exit code reads as 0.
         let is_ours = || geteuid().is_root() || status(thread, "Uid:") == Some(geteuid().as_raw());
-        ending.is_some_and(|code| code != 0 || !is_ours())
+        match read(&format!("/proc/{thread}/stat")).and_then(|it| ending(&it)) {
+            Some(None) => Fate::Sound,
+            Some(Some(0)) if is_ours() => Fate::Sound,
+            Some(Some(code)) if code & SIGNAL_BITS != 0 => Fate::Killed,
+            _ => Fate::Failed,
+        }
     }
 
     fn now(&self) -> Moment {
@@ -176,6 +186,6 @@ mod tests {
         // One that is stopped shows the signal there.
         assert_eq!(ending(&stat(0x40_0000, 19)), Some(None));
         assert_eq!(ending("7 (a) S"), None);
-        assert!(!Procfs::default().is_failing(std::process::id()));
+        assert_eq!(Procfs::default().fate(std::process::id()), Fate::Sound);
     }
 }

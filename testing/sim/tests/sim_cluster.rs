@@ -114,3 +114,13 @@ fn v_features_that_meet_on_one_name_keep_to_the_model() {
 fn v_the_rules_keep_to_the_model_however_their_commands_arrive() {
     require_run("--only-rules", 200);
 }
+
+#[test]
+fn mounts_jobs_and_notifiers_keep_their_promises_under_faults() {
+    build_checker();
+    let mut command = Command::new(PROGRAM);
+    let output =
+        command.args(["cluster", "--with-folders", "--seeds=4"]).output().expect("the simulator");
+    let text = String::from_utf8_lossy(&output.stdout);
+    assert!(output.status.success() && text.contains("folder: a file was saved"), "{text}");
+}

@@ -108,6 +108,19 @@ fn a_save_that_fails_says_which_were_made_and_removes_nothing() {
 }
 
 #[test]
+fn p2_a_a_killed_writer_fails_its_job_unless_the_file_is_written_again() {
+    scene(|scene| {
+        scene.put("a", "old");
+        let killed = "sh -c 'echo half; kill -KILL $$' > a & wait";
+        let said = failed(&mut scene.job(&format!("echo > b; {killed}"))).1;
+        assert!(said.contains("was killed") && scene.names() == ["a"], "{said}");
+        assert_eq!(scene.text("a").unwrap(), "old");
+        scene.run(&format!("{killed}; sh -c 'echo whole; exit 1' > a || true"));
+        assert_eq!(scene.text("a").unwrap(), "whole\n");
+    });
+}
+
+#[test]
 fn saved_files_can_be_swapped_and_rotated() {
     scene(|scene| {
         ["a", "b", "c"].iter().for_each(|name| scene.put(name, name));

@@ -100,6 +100,18 @@ fn shells_and_forked_writers_save_once_and_whole() {
 }
 
 #[test]
+fn a_saved_file_can_be_written_only_once_it_is_emptied() {
+    scene(|scene| {
+        let _mount = scene.mount(&[]);
+        scene.put("a", "2\n1\n");
+        let mut file = File::options().write(true).open(scene.path("a")).unwrap();
+        assert_eq!((errno(file.write_all(b"3")), errno(close(file))), (Errno::PERM, Errno::PERM));
+        scene.bash("touch a; sort -o a a");
+        assert_eq!(scene.text("a").unwrap(), "1\n2\n");
+    });
+}
+
+#[test]
 fn close_returns_the_clusters_refusal() {
     scene(|scene| {
         let _mount = scene.mount(&[]);

@@ -57,7 +57,7 @@ pub(crate) struct RunArgs {
 
 pub(crate) async fn mount(MountArgs { place }: MountArgs) -> anyhow::Result<()> {
     let processes = Arc::new(Procfs::default());
-    let volume = place.volume(Saving::AtClose(processes.clone())).await?;
+    let volume = place.volume(Saving::AtClose, &processes).await?;
     let shutdown = shutdown_on_signal()?;
     let mount = place.mount(&volume, &processes)?;
     shutdown.run_until_cancelled(mount.ended()).await;
@@ -67,9 +67,10 @@ pub(crate) async fn mount(MountArgs { place }: MountArgs) -> anyhow::Result<()> 
 }
 
 pub(crate) async fn run(RunArgs { place, command }: RunArgs) -> anyhow::Result<()> {
-    let volume = place.volume(Saving::AtCommit).await?;
+    let processes = Arc::new(Procfs::default());
+    let volume = place.volume(Saving::AtCommit, &processes).await?;
     let shutdown = shutdown_on_signal()?;
-    let mut mount = place.mount(&volume, &Procfs::default())?;
+    let mut mount = place.mount(&volume, &processes)?;
     let outcome = async {
         let job = tokio::process::Command::new(&command[0]).args(&command[1..]).spawn();
         let mut job = job.with_context(|| format!("cannot run {}", command[0].display()))?;
@@ -100,7 +101,7 @@ pub(crate) async fn run(RunArgs { place, command }: RunArgs) -> anyhow::Result<(
 }
 
 impl Place {
-    async fn volume(&self, saving: Saving) -> anyhow::Result<Arc<Volume>> {
+    async fn volume(&self, saving: Saving, processes: &Arc<Procfs>) -> anyhow::Result<Arc<Volume>> {
         let config = self.cluster.config()?;
         let memory = self.memory.map_or(config.memory, |it| it.0);
         ensure!(memory >= LEAST_MEMORY.0, "a mount needs at least {LEAST_MEMORY} of memory");
@@ -116,6 +117,7 @@ impl Place {
             bucket,
             prefix,
             saving,
+            processes: processes.clone(),
             read_ahead: memory / 2,
             spools: Box::new(spools),
             content_type: keelhaul_s3::content_type_of,

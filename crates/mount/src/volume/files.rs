@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_client::{Condition, KeptVersion};
+use keelhaul_client::Condition;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
 use super::inodes::Node;
-use super::listing::Listing;
-use super::unsaved::{Change, Owner};
-use super::writers::Written;
-use super::{Attributes, Handle, Inode, Kind, Saving, State, Volume};
+use super::state::Open;
+use super::unsaved::Change;
+use super::writers::{Owner, Written};
+use super::{Attributes, Kind, Volume};
 use crate::draft::Draft;
 use crate::read_ahead::Version;
-use crate::{Error, Result, Thread};
+use crate::{Error, Handle, Inode, Result, Thread};
 
 const IN_PLACE: Error =
     Error::Refused(Errno::PERM, "a saved file cannot be changed in place: write it anew");
@@ -28,25 +28,12 @@ const UNSEEN: Error = Error::Refused(
 pub enum Access {
     /// Only to read.
     Read,
-    /// To change what it has.
+    /// To change what it has, or add to it.
+    Edit,
+    /// Only to write. It may yet be emptied first, as `sort -o` does.
     Write,
     /// To write it from nothing.
     Replace,
-}
-
-#[derive(Clone)]
-pub(super) enum Open {
-    Saved { version: Arc<Version>, _kept: Arc<KeptVersion> },
-    Draft { written: Arc<Written>, can_write: bool },
-    Folder(Arc<tokio::sync::Mutex<Listing>>),
-}
-
-impl State {
-    pub(super) fn add_handle(&mut self, open: Open) -> Handle {
-        self.last_handle += 1;
-        self.handles.insert(self.last_handle, open);
-        self.last_handle
-    }
 }
 
 impl Volume {
@@ -72,14 +59,18 @@ impl Volume {
             Node::Saved(version) => {
                 let state = &mut *self.state.lock();
                 let name = state.unsaved.name_of(inode, &version);
-                let is_offered =
-                    replaces(&version) && state.inodes.offer_blank(thread, name, &version);
+                let is_offered = (replaces(&version) || access == Access::Write)
+                    && state.inodes.offer_blank(thread, name, &version);
                 return Err(if is_offered { Errno::STALE.into() } else { IN_PLACE });
             }
             Node::Blank(version) => {
                 let name = self.state.lock().inodes.end_offer(thread, inode);
-                let name = name.filter(|_| access != Access::Read && replaces(&version));
-                self.begin(thread, inode, name.ok_or(Errno::STALE)?, Some(version), false)?
+                let name = name.filter(|_| access != Access::Read).ok_or(Errno::STALE)?;
+                if !replaces(&version) {
+                    let open = Open::Blank { name, version, was_refused: false };
+                    return Ok((self.state.lock().add_handle(open), Kind::Draft));
+                }
+                self.begin(thread, inode, name, Some(version), false)?
             }
             Node::Draft(written) if access == Access::Replace => {
                 written.draft.resize(0)?;
@@ -87,7 +78,8 @@ impl Volume {
             }
             Node::Draft(written) => written,
         };
-        Ok((self.open_draft(thread, written, access != Access::Read), Kind::Draft))
+        let open = self.open_draft(thread, written, access != Access::Read);
+        Ok((self.state.lock().add_handle(open), Kind::Draft))
     }
 
     /// Makes a file, opens it, and counts a reference to its inode. One that `is_exclusive` is saved only
@@ -102,8 +94,10 @@ impl Volume {
         let inode = self.state.lock().inodes.unused();
         let written = self.begin(thread, inode, name, None, is_exclusive)?;
         let node = Node::Draft(written.clone());
-        self.state.lock().inodes.refer(inode, &node);
-        Ok((self.describe(inode, &node), self.open_draft(thread, written, true)))
+        let open = self.open_draft(thread, written, true);
+        let state = &mut *self.state.lock();
+        state.inodes.refer(inode, &node);
+        Ok((self.describe(inode, &node), state.add_handle(open)))
     }
 
     fn begin(
@@ -132,14 +126,13 @@ impl Volume {
         Ok(written)
     }
 
-    fn open_draft(&self, thread: Thread, written: Arc<Written>, can_write: bool) -> Handle {
+    fn open_draft(&self, thread: Thread, written: Arc<Written>, can_write: bool) -> Open {
         if can_write {
-            self.note_writer(&written, thread);
+            written.note_writer(&*self.processes, thread);
             self.writing.send_modify(|count| *count += 1);
         }
-        let state = &mut *self.state.lock();
         written.count_handle(can_write, 1);
-        state.add_handle(Open::Draft { written, can_write })
+        Open::Draft { written, can_write }
     }
 
     /// Reads up to `len` bytes. It gives fewer only at the end of the file.
@@ -149,24 +142,41 @@ impl Volume {
                 self.read_ahead.read(handle, &version, offset, len).await
             }
             Open::Draft { written, .. } => written.draft.read(offset, len),
-            Open::Folder(_) => Err(Errno::ISDIR.into()),
+            _ => Err(Errno::BADF.into()),
         }
     }
 
     /// Writes all of `bytes`. It waits only for the spool.
     pub fn write(&self, thread: Thread, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
-        let Open::Draft { written, can_write: true } = self.opened(handle)? else {
-            return Err(Errno::BADF.into());
+        let written = match self.state.lock().handles.get_mut(&handle) {
+            Some(Open::Draft { written, can_write: true }) => written.clone(),
+            Some(Open::Blank { was_refused, .. }) => {
+                *was_refused = true;
+                return Err(IN_PLACE);
+            }
+            _ => return Err(Errno::BADF.into()),
         };
-        self.note_writer(&written, thread);
+        written.note_writer(&*self.processes, thread);
         written.draft.write(offset, bytes)
     }
 
     /// Cuts a file short, or adds zeros to it.
-    pub fn resize(&self, inode: Inode, size: u64) -> Result<()> {
+    pub fn resize(
+        &self,
+        thread: Thread,
+        inode: Inode,
+        handle: Option<Handle>,
+        size: u64,
+    ) -> Result<()> {
         let node = self.state.lock().inodes.get(inode)?.clone();
-        match node {
-            Node::Draft(written) => written.draft.resize(size),
+        match (&node, handle.and_then(|it| Some((it, self.opened(it).ok()?)))) {
+            (Node::Draft(written), _) => written.draft.resize(size),
+            (_, Some((handle, Open::Blank { name, version, was_refused: false }))) if size == 0 => {
+                let written = self.begin(thread, inode, name, Some(version), false)?;
+                let open = self.open_draft(thread, written, true);
+                self.state.lock().handles.insert(handle, open);
+                Ok(())
+            }
             _ if self.describe(inode, &node).size == size => Ok(()),
             _ => Err(IN_PLACE),
         }
@@ -176,6 +186,7 @@ impl Volume {
     pub fn sync(&self, handle: Handle) -> Result<()> {
         match self.opened(handle)? {
             Open::Draft { written, .. } => written.draft.check(),
+            Open::Blank { was_refused: true, .. } => Err(IN_PLACE),
             _ => Ok(()),
         }
     }
@@ -183,21 +194,23 @@ impl Volume {
     /// `thread` has closed one of a handle's descriptors. If files are saved at their close, and none
     /// is left that could write, this saves it.
     pub async fn flush(&self, thread: Thread, handle: Handle) -> Result<()> {
-        let Open::Draft { written, can_write: true } = self.opened(handle)? else { return Ok(()) };
-        match &self.saving {
-            Saving::AtClose(processes) if written.note_close(&**processes, thread) => {
-                let save = written.saved.get_or_init(|| self.save(&written));
-                self.bucket.errands.track_future(save).await.clone()
+        let written = match self.opened(handle)? {
+            Open::Draft { written, can_write: true } => written,
+            Open::Blank { .. } => return self.sync(handle),
+            _ => return Ok(()),
+        };
+        written.note_close(&*self.processes, thread);
+        if self.is_for_job() {
+            let unsaved = &mut self.state.lock().unsaved;
+            if let Some(name) = unsaved.take_draft(&written) {
+                unsaved.set(&name, Owner::Job, Change::Write(written.clone()));
             }
-            Saving::AtClose(_) => written.draft.check(),
-            Saving::AtCommit => {
-                let unsaved = &mut self.state.lock().unsaved;
-                if let Some(name) = unsaved.take_draft(&written) {
-                    unsaved.set(&name, Owner::Job, Change::Write(written.clone()));
-                }
-                written.draft.check()
-            }
+        } else if !written.is_held(&*self.processes, thread) {
+            written.note_last_close();
+            let save = written.saved.get_or_init(|| self.save(&written));
+            return self.bucket.errands.track_future(save).await.clone();
         }
+        written.draft.check()
     }
 
     async fn save(&self, written: &Written) -> Result<()> {
@@ -221,6 +234,7 @@ impl Volume {
         let (handles, writing) = written.count_handle(can_write, -1);
         let draft = &written.draft;
         if self.is_for_job() && can_write && writing == 0 {
+            written.note_last_close();
             draft.send_rest();
         }
         if handles == 0 && !self.is_for_job() {
@@ -237,11 +251,5 @@ impl Volume {
 
     pub(super) fn opened(&self, handle: Handle) -> Result<Open> {
         Ok(self.state.lock().handles.get(&handle).ok_or(Errno::BADF)?.clone())
-    }
-
-    fn note_writer(&self, written: &Written, thread: Thread) {
-        if let Saving::AtClose(processes) = &self.saving {
-            written.note_writer(&**processes, thread);
-        }
     }
 }

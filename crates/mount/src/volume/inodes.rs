@@ -11,15 +11,25 @@ use rustix::io::Errno;
 use tokio::time::Instant;
 
 use super::writers::Written;
-use super::{Inode, Volume};
 use crate::read_ahead::Version;
-use crate::{Result, Thread};
+use crate::{Inode, ROOT, Result, Thread};
 
 /// How long a folder is believed in, once a list has shown it.
 const FOLDERS_LAST: Duration = Duration::from_secs(1);
 
 /// How long a blank waits for its thread to come back.
 const BLANKS_LAST: Duration = Duration::from_secs(60);
+
+/// What an inode is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A prefix of names.
+    Folder,
+    /// One version of an object, which never changes.
+    Saved,
+    /// A file that can be written.
+    Draft,
+}
 
 #[derive(Clone)]
 pub(super) enum Node {
@@ -77,7 +87,7 @@ impl Inodes {
     pub(super) fn new(prefix: &str) -> Self {
         let root = Entry { node: Node::Folder(prefix.into()), references: u64::MAX };
         let (by_name, blanks) = Default::default();
-        Self { entries: [(Volume::ROOT, root)].into(), by_name, blanks, last: Volume::ROOT }
+        Self { entries: [(ROOT, root)].into(), by_name, blanks, last: ROOT }
     }
 
     pub(super) fn get(&self, inode: Inode) -> Result<&Node> {

@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rustix::io::Errno;
 
 use super::Volume;
-use super::files::Open;
+use super::state::Open;
 use super::unsaved::Change;
 use crate::{Error, Result};
 

@@ -1,17 +1,19 @@
 //! Reading a folder, a page at a time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use keelhaul_client::{Entry, ListOptions};
-use rustix::io::Errno;
 
-use super::files::Open;
-use super::unsaved::{Change, Owner};
-use super::{Handle, Inode, Kind, Volume};
-use crate::{Result, Thread};
+use super::inodes::Kind;
+use super::unsaved::{Change, Unsaved};
+use super::writers::Owner;
+use crate::Result;
+use crate::parts::Bucket;
 
 const DOTS: [&str; 2] = [".", ".."];
+
+/// About what the kernel takes at a time.
+const MOST_ENTRIES: usize = 256;
 
 pub(super) struct Listing {
     prefix: String,
@@ -31,25 +33,6 @@ pub(super) struct Listing {
     has_unfit_names: bool,
 }
 
-impl Volume {
-    /// Opens a folder, to list it.
-    pub fn open_folder(&self, thread: Thread, inode: Inode) -> Result<Handle> {
-        let prefix = self.state.lock().inodes.folder(inode)?.clone();
-        let listing = Listing::new(&prefix, self.viewer(thread, &prefix));
-        Ok(self.state.lock().add_handle(Open::Folder(Arc::new(listing.into()))))
-    }
-
-    /// Some of a folder's entries, from the one numbered `from` on. There are none only at its end.
-    pub async fn list(&self, handle: Handle, from: u64) -> Result<Vec<(String, Kind)>> {
-        /// About what the kernel takes at a time.
-        const MOST: usize = 256;
-        let Open::Folder(listing) = self.opened(handle)? else { return Err(Errno::NOTDIR.into()) };
-        let mut listing = listing.lock().await;
-        listing.seek(self, from).await?;
-        Ok(listing.entries.iter().take(MOST).cloned().collect())
-    }
-}
-
 impl Listing {
     pub(super) fn new(prefix: &str, owner: Option<Owner>) -> Self {
         let (prefix, delimiter) = (prefix.to_owned(), "/".to_owned());
@@ -67,18 +50,27 @@ impl Listing {
         }
     }
 
-    pub(super) async fn is_empty(&mut self, volume: &Volume) -> Result<bool> {
-        self.seek(volume, DOTS.len() as u64).await?;
-        Ok(self.entries.is_empty() && !self.has_unfit_names)
-    }
-
-    async fn seek(&mut self, volume: &Volume, to: u64) -> Result<()> {
-        if to < self.first || to == 0 {
+    /// Call this before each read, from the entry numbered `from`.
+    pub(super) fn prepare(&mut self, unsaved: &Unsaved, from: u64) {
+        if from < self.first || from == 0 {
             *self = Self::new(&self.prefix, self.owner);
         }
         if !std::mem::replace(&mut self.has_begun, true) {
-            self.add_unsaved(volume);
+            self.add_unsaved(unsaved);
         }
+    }
+
+    /// Some entries. There are none only at the end.
+    pub(super) async fn read(&mut self, bucket: &Bucket, from: u64) -> Result<Vec<(String, Kind)>> {
+        self.seek(bucket, from).await?;
+        Ok(self.entries.iter().take(MOST_ENTRIES).cloned().collect())
+    }
+
+    pub(super) async fn is_empty(&mut self, bucket: &Bucket) -> Result<bool> {
+        Ok(self.read(bucket, DOTS.len() as u64).await?.is_empty() && !self.has_unfit_names)
+    }
+
+    async fn seek(&mut self, bucket: &Bucket, to: u64) -> Result<()> {
         loop {
             let passed = self.entries.len().min((to - self.first) as usize);
             self.entries.drain(..passed);
@@ -86,15 +78,15 @@ impl Listing {
             let Some(options) = self.next.clone().filter(|_| self.entries.is_empty()) else {
                 return Ok(());
             };
-            let page = volume.bucket.client.list_page(&volume.bucket.name, &options).await?;
+            let page = bucket.client.list_page(&bucket.name, &options).await?;
             let cursor = Some(page.next.into()).filter(|it: &bytes::Bytes| !it.is_empty());
             self.next = cursor.map(|cursor| ListOptions { cursor, ..options });
             page.entries.into_iter().for_each(|entry| self.add(entry));
         }
     }
 
-    fn add_unsaved(&mut self, volume: &Volume) {
-        let (unsaved, mut shown) = (&volume.state.lock().unsaved, BTreeMap::new());
+    fn add_unsaved(&mut self, unsaved: &Unsaved) {
+        let mut shown = BTreeMap::new();
         let is_child = |rest: &str| !rest.trim_end_matches('/').contains('/');
         for rest in unsaved.folders_under(&self.prefix).filter(|it| is_child(it)) {
             shown.insert(rest.trim_end_matches('/'), Kind::Folder);

@@ -5,10 +5,10 @@ mod inodes;
 mod job;
 mod listing;
 mod names;
+mod state;
 mod unsaved;
 mod writers;
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -20,25 +20,21 @@ use rustix::io::Errno;
 use tokio::sync::watch;
 
 pub use self::files::Access;
-use self::files::Open;
-use self::inodes::{Inodes, Node};
+pub use self::inodes::Kind;
+use self::inodes::Node;
 pub use self::job::Unfinished;
-use self::unsaved::{Change, Owner, Unsaved};
+use self::state::State;
+use self::unsaved::Change;
+use self::writers::Owner;
 use crate::parts::Bucket;
 use crate::read_ahead::{ReadAhead, Version};
-use crate::{Processes, Result, Spools, Thread};
-
-/// The number of a folder, of one version of an object, or of a file that is being written.
-pub type Inode = u64;
-
-/// The number of an open file or folder.
-pub type Handle = u64;
+use crate::{Inode, Processes, Result, Spools, Thread};
 
 /// When a volume's changes reach the cluster.
-#[derive(Clone)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Saving {
     /// A file is saved by its last close. Until then, only the process that writes it sees it.
-    AtClose(Arc<dyn Processes>),
+    AtClose,
     /// Nothing changes in the cluster until [`Volume::commit`]. Every process sees what is to come.
     AtCommit,
 }
@@ -51,23 +47,14 @@ pub struct Options {
     pub prefix: String,
     /// When changes are saved.
     pub saving: Saving,
+    /// Tells of those who write.
+    pub processes: Arc<dyn Processes>,
     /// The most bytes to hold ahead of all readers together.
     pub read_ahead: u64,
     /// Where files wait until they are saved.
     pub spools: Box<dyn Spools>,
     /// Gives an object's content type from its name.
     pub content_type: fn(&str) -> Option<&'static str>,
-}
-
-/// What an inode is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Kind {
-    /// A prefix of names.
-    Folder,
-    /// One version of an object, which never changes.
-    Saved,
-    /// A file that can be written.
-    Draft,
 }
 
 /// What `stat` shows.
@@ -86,8 +73,8 @@ pub struct Attributes {
 /// A folder of a bucket, as a file system. Call it inside a tokio runtime.
 pub struct Volume {
     bucket: Arc<Bucket>,
-    prefix: String,
     saving: Saving,
+    processes: Arc<dyn Processes>,
     spools: Box<dyn Spools>,
     read_ahead: ReadAhead,
     state: Mutex<State>,
@@ -96,41 +83,23 @@ pub struct Volume {
     began: SystemTime,
 }
 
-struct State {
-    inodes: Inodes,
-    unsaved: Unsaved,
-    handles: BTreeMap<Handle, Open>,
-    last_handle: Handle,
-    /// Whether the last name that was looked up had no object. The next is then likely to have none.
-    expects_no_object: bool,
-}
-
 impl Volume {
-    /// The inode of the top folder.
-    pub const ROOT: Inode = 1;
-
     /// Fails unless the folder can be listed.
     pub async fn new(client: Client, options: Options) -> Result<Self> {
-        let Options { bucket, prefix, saving, read_ahead, spools, content_type } = options;
+        let Options { bucket, prefix, saving, processes, read_ahead, spools, content_type } =
+            options;
         let bucket = Arc::new(Bucket::new(client, bucket, content_type));
-        let state = State {
-            inodes: Inodes::new(&prefix),
-            unsaved: Unsaved::default(),
-            handles: BTreeMap::new(),
-            last_handle: 0,
-            expects_no_object: false,
-        };
         let volume = Self {
             read_ahead: ReadAhead::new(bucket.clone(), read_ahead),
             bucket,
-            prefix,
             saving,
+            processes,
             spools,
-            state: Mutex::new(state),
+            state: Mutex::new(State::new(&prefix)),
             writing: watch::Sender::new(0),
             began: SystemTime::now(),
         };
-        volume.has_objects_under(&volume.prefix).await?;
+        volume.has_objects_under(&prefix).await?;
         Ok(volume)
     }
 
@@ -204,7 +173,7 @@ impl Volume {
     }
 
     pub(crate) fn is_for_job(&self) -> bool {
-        matches!(self.saving, Saving::AtCommit)
+        self.saving == Saving::AtCommit
     }
 
     /// The object's name that a name in a folder stands for.
@@ -215,8 +184,8 @@ impl Volume {
 
     /// Whose unsaved changes `thread` sees.
     fn owner(&self, thread: Thread) -> Option<Owner> {
-        match &self.saving {
-            Saving::AtClose(processes) => processes.process_of(thread).map(Owner::Process),
+        match self.saving {
+            Saving::AtClose => self.processes.process_of(thread).map(Owner::Process),
             Saving::AtCommit => Some(Owner::Job),
         }
     }

@@ -1,4 +1,4 @@
-//! Making folders, and removing and renaming.
+//! Listing and making folders, and removing and renaming.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -8,12 +8,29 @@ use rustix::io::Errno;
 
 use super::inodes::Node;
 use super::listing::Listing;
-use super::unsaved::{Change, Owner, Unsaved};
-use super::{Attributes, Inode, Volume};
+use super::state::Open;
+use super::unsaved::{Change, Unsaved};
+use super::writers::Owner;
+use super::{Attributes, Kind, Volume};
 use crate::read_ahead::Version;
-use crate::{Error, Result, Thread};
+use crate::{Error, Handle, Inode, Result, Thread};
 
 impl Volume {
+    /// Opens a folder, to list it.
+    pub fn open_folder(&self, thread: Thread, inode: Inode) -> Result<Handle> {
+        let prefix = self.state.lock().inodes.folder(inode)?.clone();
+        let listing = Listing::new(&prefix, self.viewer(thread, &prefix));
+        Ok(self.state.lock().add_handle(Open::Folder(Arc::new(listing.into()))))
+    }
+
+    /// Some of a folder's entries, from the one numbered `from` on. There are none only at its end.
+    pub async fn list(&self, handle: Handle, from: u64) -> Result<Vec<(String, Kind)>> {
+        let Open::Folder(listing) = self.opened(handle)? else { return Err(Errno::NOTDIR.into()) };
+        let mut listing = listing.lock().await;
+        listing.prepare(&self.state.lock().unsaved, from);
+        listing.read(&self.bucket, from).await
+    }
+
     /// Makes a folder, and counts a reference to its inode. Others see it once it has a file.
     pub fn make_folder(&self, folder: Inode, name: &str) -> Result<Attributes> {
         let prefix = self.path(folder, name)? + "/";
@@ -26,7 +43,8 @@ impl Volume {
     pub async fn remove_folder(&self, thread: Thread, folder: Inode, name: &str) -> Result<()> {
         let prefix = self.path(folder, name)? + "/";
         let mut listing = Listing::new(&prefix, self.viewer(thread, &prefix));
-        if !listing.is_empty(self).await? {
+        listing.prepare(&self.state.lock().unsaved, 0);
+        if !listing.is_empty(&self.bucket).await? {
             return Err(Errno::NOTEMPTY.into());
         }
         // S3's tools keep an empty folder as an object that is named by its prefix.

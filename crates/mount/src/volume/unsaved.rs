@@ -4,20 +4,13 @@ use std::collections::BTreeMap;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use super::Inode;
 use super::inodes::Node;
-use super::writers::Written;
+use super::writers::{Owner, Written};
+use crate::Inode;
 use crate::read_ahead::Version;
 
 /// Beyond so many, the folders that were used longest ago are forgotten. Those with objects stay.
 const MOST_FOLDERS: usize = 200_000;
-
-/// Who sees a change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Owner {
-    Job,
-    Process(u32),
-}
 
 /// What is to become of a name.
 #[derive(Clone)]

@@ -8,17 +8,22 @@ use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::OnceCell;
 
-use super::Inode;
-use super::unsaved::Owner;
 use crate::draft::Draft;
 use crate::read_ahead::Version;
-use crate::{Error, Moment, Processes, Result, Thread};
+use crate::{Error, Fate, Inode, Moment, Processes, Result, Thread};
 
 const WRITER_FAILED: Error =
     Error::Refused(Errno::IO, "not saved, because its writer failed or was killed");
 
 /// Beyond so many threads, each is asked about again.
 const MOST_THREADS: usize = 1024;
+
+/// Who sees a change.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Owner {
+    Job,
+    Process(u32),
+}
 
 pub(super) struct Written {
     pub(super) inode: Inode,
@@ -63,27 +68,32 @@ impl Written {
         writers.processes.extend(*process);
     }
 
-    /// Notes a close by `thread`, and says whether no descriptor is left that could write.
-    pub(super) fn note_close(&self, processes: &dyn Processes, thread: Thread) -> bool {
-        let writers = &mut *self.writers.lock();
-        let process = writers.threads.get(&thread).copied();
-        let process = process.unwrap_or_else(|| processes.process_of(thread));
-        if processes.is_failing(thread) {
+    /// Notes a close by `thread`. A job may well go on after a command that has failed, so only one that
+    /// is killed counts there.
+    pub(super) fn note_close(&self, processes: &dyn Processes, thread: Thread) {
+        let fate = processes.fate(thread);
+        if fate == Fate::Killed || fate == Fate::Failed && self.owner != Owner::Job {
+            let writers = &mut *self.writers.lock();
             writers.has_holder_failed = true;
-            if process.is_none_or(|it| writers.processes.contains(&it)) {
+            if processes.process_of(thread).is_none_or(|it| writers.processes.contains(&it)) {
                 self.draft.spoil(WRITER_FAILED);
             }
         }
+    }
+
+    /// Whether a descriptor that could write is left after a close by `thread`.
+    pub(super) fn is_held(&self, processes: &dyn Processes, thread: Thread) -> bool {
+        let writers = &mut *self.writers.lock();
         let mut known = Vec::from_iter(writers.processes.iter().copied().chain([thread]));
         known.dedup();
         let since = *writers.opened_at.get_or_insert_with(|| processes.now());
-        if processes.is_written(self.inode, &known, since) {
-            return false;
-        }
-        // A shell opens the file for its command, which may fail before it has written anything.
-        if writers.has_holder_failed && self.draft.size() == 0 {
+        processes.is_written(self.inode, &known, since)
+    }
+
+    /// A shell opens the file for its command, which may fail before it has written anything.
+    pub(super) fn note_last_close(&self) {
+        if std::mem::take(&mut self.writers.lock().has_holder_failed) && self.draft.size() == 0 {
             self.draft.spoil(WRITER_FAILED);
         }
-        true
     }
 }

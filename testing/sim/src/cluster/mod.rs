@@ -62,6 +62,9 @@ pub(crate) struct Focus {
     /// The same, against the catalog's rules alone.
     #[arg(long)]
     only_rules: bool,
+    /// Has each client also use mounts, jobs and a notifier, and leaves out the rollbacks.
+    #[arg(long)]
+    with_folders: bool,
 }
 
 impl Focus {
@@ -79,6 +82,7 @@ impl Focus {
         let model = self.only_model.then_some("--only-model");
         rollbacks
             .or(model)
+            .or(self.with_folders.then_some("--with-folders"))
             .or(self.only_rules.then_some("--only-rules"))
             .or(self.only_restarts.then_some("--only-restarts"))
     }
@@ -121,6 +125,8 @@ pub(crate) fn run(seed: u64, focus: Focus, trace: Option<tracing::Level>) -> ! {
 pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
     if focus.only_restarts {
         return restarts::EVENTS.map(String::from).into();
+    } else if focus.with_folders {
+        return load::FOLDER_EVENTS.map(String::from).into();
     } else if focus.only_rules {
         return Feature::pairs(&rules::FEATURES);
     } else if focus.only_model {

@@ -175,6 +175,9 @@ impl Plan {
             self.settings.max_chunk_age = Duration::from_millis(50);
             self.settings.abandon_after = Duration::from_secs(20);
         }
+        if focus.with_folders {
+            (self.rollbacks, self.faults.neighbour) = (0, None);
+        }
         if focus.only_model {
             self.settings.cache_mib = self.settings.cache_mib.filter(|mib| *mib > 0);
             self.faults.repeats_parts = false;

@@ -4,6 +4,7 @@
 //! - `scripts` are short sequences that check their own results.
 //! - `crowd` reads one object many times at once.
 //! - `feeds` follows the changes to its own names, and waits for them.
+//! - `folders` has mounts, jobs and a notifier.
 //! - `follows` has rivals for one live upload, and followers of it.
 //! - `front` has scripts that go through an S3 front, by `http`.
 //! - `facts` takes the place of all these while shards go back in time.
@@ -18,6 +19,7 @@ mod calls;
 mod crowd;
 mod facts;
 mod feeds;
+mod folders;
 mod follows;
 mod front;
 mod history;
@@ -46,6 +48,7 @@ pub(super) use self::at_risk::{AtRisk, Upload};
 use self::body::{Body, content};
 use self::calls::Worker;
 pub(super) use self::facts::{Excuse, Facts, client_at};
+pub(super) use self::folders::EVENTS as FOLDER_EVENTS;
 pub(super) use self::history::{end_calls_of, judge, unfinished_call};
 pub(super) use self::mixed::{EVENTS as MODEL_EVENTS, Helper, Mixed, NAMES};
 pub(super) use self::neighbours::Neighbour;
@@ -92,6 +95,7 @@ pub(super) struct Application {
     load: Load,
     feed_retention: Duration,
     has_crowds: bool,
+    has_folders: bool,
 }
 
 impl Application {
@@ -100,7 +104,14 @@ impl Application {
         let Load { connections, timeout, memory_mib, .. } = load;
         let config = Config { connections, timeout, memory: memory_mib << 20, ..config };
         let has_crowds = number == 0 && plan.settings.cache_mib != Some(0);
-        Self { number, config, load, feed_retention, has_crowds }
+        Self {
+            number,
+            config,
+            load,
+            feed_retention,
+            has_crowds,
+            has_folders: plan.focus.with_folders,
+        }
     }
 
     /// Runs until `stop`, which cancels its calls. Its S3 front listens at `address`.
@@ -118,6 +129,9 @@ impl Application {
         if self.number == 0 {
             tasks.spawn(follows::run(client.clone(), self.load));
             tasks.spawn(front::run(client.clone(), self.config, address, self.load));
+        }
+        if self.has_folders {
+            tasks.spawn(folders::run(client.clone(), self.load));
         }
         if self.has_crowds {
             tasks.spawn(run_crowds(client.clone()));

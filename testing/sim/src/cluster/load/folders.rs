@@ -1,0 +1,388 @@
+//! Two mounts and some jobs that share a few files, and a notifier that tells of them.
+//!
+//! It calls the volumes as the kernel would. An episode has a folder of its own, and ends at the first
+//! call whose outcome is unknown. So until then it knows just what each name has.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use keelhaul_client::{Client, ListOptions};
+use keelhaul_mount::{
+    Access, Error, Fate, Handle, Inode, Moment, Options, Processes, ROOT, Result, Saving, Spool,
+    Spools, Thread, Volume,
+};
+use keelhaul_notify::{Notifier, Receiver};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+
+use super::body::{content, draw_size, draw_stall};
+use super::feeds::BUCKET;
+use super::history::{Call, next_number};
+use super::{Phase, is_in};
+use crate::cluster::plan::Load;
+use crate::cluster::verdict::{Check, count, require};
+use crate::kernel;
+
+/// The counts that any long run must have.
+pub(crate) const EVENTS: [&str; 6] = [
+    "folder: a file was saved",
+    "folder: a file was saved in parts",
+    "folder: a writer was killed",
+    "folder: a replaced file was read",
+    "folder: a job was saved",
+    "folder: a notifier caught up",
+];
+
+const NAMES: [&str; 3] = ["a", "b", "c"];
+const STEPS: usize = 16;
+/// Past the end of a file's second part, which is the first to be sent ahead.
+const FAR: usize = 16 << 20;
+
+/// Each is a process of its own.
+const WRITER: Thread = 1;
+const KILLED: Thread = 2;
+const READER: Thread = 3;
+
+type Files = BTreeMap<&'static str, Bytes>;
+
+struct Episode<'a> {
+    client: &'a Client,
+    prefix: String,
+    load: Load,
+    mounts: [Arc<Volume>; 2],
+    files: Files,
+    /// Each with the name and the bytes that it had then.
+    open: Vec<(Arc<Volume>, Handle, &'static str, Bytes)>,
+}
+
+/// Runs one episode after another while there are faults.
+pub(super) async fn run(client: Client, load: Load) {
+    while is_busy() {
+        let prefix = format!("folder-{}/", next_number());
+        let call = Call::unrecorded(format!("the mounts and the notifier of {prefix}"));
+        _ = play(&client, prefix, load).await;
+        drop(call);
+        sleep(load.rest).await;
+    }
+}
+
+fn is_busy() -> bool {
+    is_in(Phase::Faults) || is_in(Phase::Lull)
+}
+
+async fn play(client: &Client, prefix: String, load: Load) -> Option<()> {
+    let mount = || volume(client, &prefix, Saving::AtClose);
+    let mounts = [mount().await.ok()?, mount().await.ok()?];
+    let told = Told::default();
+    told.notifier(client, &prefix).begin().await.ok()?;
+    let (files, open) = Default::default();
+    let mut episode = Episode { client, prefix: prefix.clone(), load, mounts, files, open };
+    let work = async {
+        for _ in (0..STEPS).take_while(|_| is_busy()) {
+            episode.step().await.ok()?;
+            sleep(load.rest.mul_f64(kernel::fraction())).await;
+        }
+        told.await_all(client, &prefix).await
+    };
+    let notify = async {
+        loop {
+            let notifier = told.notifier(client, &prefix);
+            let work = async { notifier.run(std::future::pending()).await };
+            // It is killed, unless it fails first.
+            let life = sleep(Duration::from_secs(1) + draw_stall());
+            tokio::select! {
+                biased;
+                Ok(()) = async { notifier.begin().await?; work.await } => {}
+                () = life => {}
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = work => {}
+        () = notify => {}
+    }
+    for mount in &episode.mounts {
+        mount.close().await;
+    }
+    keelhaul_notify::forget(client, BUCKET, &prefix, "sim").await.ok().map(drop)
+}
+
+impl Episode<'_> {
+    /// Fails if the files are no longer known.
+    async fn step(&mut self) -> Result<()> {
+        let (mount, name) = (self.mounts[kernel::pick(&[0, 1])].clone(), kernel::pick(&NAMES));
+        match kernel::pick(&[0, 0, 0, 1, 1, 2, 2, 3, 4, 4]) {
+            0 => self.save(&mount, name).await?,
+            1 => _ = self.open(&mount, name).await,
+            2 => self.read().await,
+            3 => rearrange(&mount, name, &mut self.files).await?,
+            _ => self.job().await?,
+        }
+        Ok(())
+    }
+
+    async fn save(&mut self, mount: &Arc<Volume>, name: &'static str) -> Result<()> {
+        let Ok((handle, bytes)) = write(mount, name, self.load).await else { return Ok(()) };
+        // Nobody else sees it yet.
+        _ = self.open(mount, name).await;
+        let closer = kernel::pick(&[WRITER, WRITER, WRITER, KILLED]);
+        mount.write(closer, handle, 0, &[])?;
+        let closed = mount.flush(closer, handle).await;
+        mount.release(handle);
+        require!(closer != KILLED || closed.is_err(), Check::Script, "a killed writer has saved");
+        match closed {
+            Ok(()) => {
+                count(EVENTS[usize::from(bytes.len() >= FAR)]);
+                self.files.insert(name, bytes);
+            }
+            Err(error) if error.is_outcome_unknown() => return Err(error),
+            Err(_) if closer == KILLED => count(EVENTS[2]),
+            Err(_) => {}
+        }
+        Ok(())
+    }
+
+    async fn open(&mut self, mount: &Arc<Volume>, name: &'static str) -> Result<()> {
+        let (found, right) = (look_up(mount, READER, name).await?, self.files.get(name));
+        let (size, right_size) = (found.map(|it| it.1), right.map(|it| it.len() as u64));
+        let path = format!("{}{name}", self.prefix);
+        require!(
+            size == right_size,
+            Check::Script,
+            "{path} has {size:?} bytes, not {right_size:?}"
+        );
+        if let Some(((inode, _), bytes)) = found.zip(right) {
+            let (handle, _) = mount.open(READER, inode, Access::Read)?;
+            self.open.push((mount.clone(), handle, name, bytes.clone()));
+        }
+        Ok(())
+    }
+
+    async fn read(&mut self) {
+        for (mount, handle, name, right) in std::mem::take(&mut self.open) {
+            let step = kernel::pick(&[100_000, 128 << 10, 1 << 20]);
+            let mut is_whole = true;
+            for offset in (0..=right.len()).step_by(step) {
+                let Ok(bytes) = mount.read(handle, offset as u64, step as u32).await else {
+                    is_whole = false;
+                    break;
+                };
+                let is_right = bytes == right[offset..right.len().min(offset + step)];
+                require!(is_right, Check::Script, "{}{name} is wrong at {offset}", self.prefix);
+            }
+            if is_whole && self.files.get(name) != Some(&right) {
+                count(EVENTS[3]);
+            }
+            mount.release(handle);
+        }
+    }
+
+    async fn job(&mut self) -> Result<()> {
+        let Ok(job) = volume(self.client, &self.prefix, Saving::AtCommit).await else {
+            return Ok(());
+        };
+        let mut files = self.files.clone();
+        let work = async {
+            for name in [(); 4].map(|()| kernel::pick(&NAMES)) {
+                if kernel::chance(0.5) {
+                    rearrange(&job, name, &mut files).await?;
+                } else {
+                    let (handle, bytes) = write(&job, name, self.load).await?;
+                    job.flush(WRITER, handle).await?;
+                    job.release(handle);
+                    files.insert(name, bytes);
+                }
+            }
+            Result::<_>::Ok(kernel::chance(0.7))
+        };
+        let committed = if let Ok(true) = work.await { Some(job.commit().await) } else { None };
+        job.close().await;
+        match committed {
+            Some(Ok(())) => {
+                self.files = files;
+                count(EVENTS[4]);
+            }
+            Some(Err(it)) if it.error.is_outcome_unknown() => return Err(it.error),
+            Some(Err(it)) => {
+                for path in it.saved.iter().chain(&it.removed) {
+                    let name = NAMES.into_iter().find(|it| path.ends_with(it)).expect("its own");
+                    self.files.remove(name);
+                    self.files.extend(files.remove_entry(name));
+                }
+            }
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+async fn volume(client: &Client, prefix: &str, saving: Saving) -> Result<Arc<Volume>> {
+    let (bucket, prefix, spools) = (BUCKET.into(), prefix.into(), Box::new(Machine));
+    let read_ahead = kernel::pick(&[256 << 10, 8 << 20]);
+    let processes = Arc::new(Machine);
+    let options =
+        Options { bucket, prefix, saving, processes, read_ahead, spools, content_type: |_| None };
+    Volume::new(client.clone(), options).await.map(Arc::new)
+}
+
+/// A file's inode and size.
+async fn look_up(volume: &Volume, thread: Thread, name: &str) -> Result<Option<(Inode, u64)>> {
+    match volume.look_up(thread, ROOT, name).await {
+        Err(Error::Plain(errno)) if errno.raw_os_error() == libc::ENOENT => Ok(None),
+        found => found.map(|it| Some((it.inode, it.size))),
+    }
+}
+
+/// Opens a file anew, and writes here and there in it.
+async fn write(volume: &Volume, name: &str, load: Load) -> Result<(Handle, Bytes)> {
+    let handle = loop {
+        let Some((inode, _)) = look_up(volume, WRITER, name).await? else {
+            break volume.create(WRITER, (ROOT, name), false)?.1;
+        };
+        match volume.open(WRITER, inode, Access::Replace) {
+            Err(error) if error.errno().raw_os_error() == libc::ESTALE => {}
+            opened => break opened?.0,
+        }
+    };
+    let (is_large, model) = (kernel::chance(load.large_share), Memory::default());
+    let places = if is_large { &[0, FAR - 5, FAR - 5, FAR / 2 + 5][..] } else { &[0, 100][..] };
+    for &offset in places {
+        let bytes = content(next_number(), 10 + draw_size(load.large_share));
+        volume.write(WRITER, handle, offset as u64, bytes)?;
+        model.write(bytes, offset as u64).expect("it is in memory");
+        sleep(draw_stall() / if is_large { 1 } else { 50 }).await;
+    }
+    Ok((handle, model.0.into_inner().into()))
+}
+
+/// Removes a file or renames it, if it is there.
+async fn rearrange(volume: &Volume, name: &'static str, files: &mut Files) -> Result<()> {
+    let to = kernel::pick(&NAMES);
+    if !files.contains_key(name) {
+        return Ok(());
+    } else if to == name {
+        volume.remove(WRITER, ROOT, name).await?;
+    } else {
+        volume.rename(WRITER, (ROOT, name), (ROOT, to), true).await?;
+        files.insert(to, files[name].clone());
+    }
+    files.remove(name);
+    Ok(())
+}
+
+/// Has no forks, and its spools in memory.
+struct Machine;
+
+#[derive(Default)]
+struct Memory(Mutex<Vec<u8>>);
+
+impl Processes for Machine {
+    fn process_of(&self, thread: Thread) -> Option<u32> {
+        Some(thread)
+    }
+
+    fn fate(&self, thread: Thread) -> Fate {
+        if thread == KILLED { Fate::Killed } else { Fate::Sound }
+    }
+
+    fn now(&self) -> Moment {
+        Moment { last_id: READER, at: std::time::Instant::now() }
+    }
+
+    fn is_written(&self, _: Inode, _: &[Thread], _: Moment) -> bool {
+        false
+    }
+}
+
+impl Spools for Machine {
+    fn create(&self) -> io::Result<Arc<dyn Spool>> {
+        Ok(Arc::new(Memory::default()))
+    }
+
+    fn room(&self) -> io::Result<u64> {
+        Ok(u64::MAX)
+    }
+}
+
+impl Spool for Memory {
+    fn read(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
+        let (all, range) = (self.0.lock(), offset as usize..offset as usize + bytes.len());
+        bytes.copy_from_slice(all.get(range).ok_or(io::ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
+        let (mut all, end) = (self.0.lock(), offset as usize + bytes.len());
+        let len = all.len().max(end);
+        all.resize(len, 0);
+        all[offset as usize..end].copy_from_slice(bytes);
+        Ok(())
+    }
+
+    fn resize(&self, size: u64) -> io::Result<()> {
+        self.0.lock().resize(size as usize, 0);
+        Ok(())
+    }
+
+    fn may_block(&self) -> bool {
+        false
+    }
+}
+
+/// The sequencers that a receiver has taken, by name.
+#[derive(Clone, Default)]
+struct Told(Arc<Mutex<BTreeMap<String, BTreeSet<String>>>>);
+
+impl Told {
+    fn notifier(&self, client: &Client, prefix: &str) -> Notifier<Self> {
+        let options = keelhaul_notify::Options {
+            bucket: BUCKET.into(),
+            prefix: prefix.into(),
+            admit: Box::new(|_| true),
+            name: "sim".into(),
+            announces_existing: false,
+            posts: 4,
+            batch: kernel::pick(&[1, 3]),
+        };
+        Notifier::new(client.clone(), self.clone(), options, Default::default())
+    }
+
+    /// Waits until it has been told of every object.
+    async fn await_all(&self, client: &Client, prefix: &str) -> Option<()> {
+        let options = ListOptions { prefix: prefix.into(), ..ListOptions::default() };
+        for entry in client.list(BUCKET, options).try_collect::<Vec<_>>().await.ok()? {
+            let sequencer = format!("{:016X}00", entry.object?.version);
+            while !self.0.lock().get(&entry.name).is_some_and(|it| it.contains(&sequencer)) {
+                sleep(Duration::from_millis(200)).await;
+            }
+            count(EVENTS[5]);
+        }
+        Some(())
+    }
+}
+
+impl Receiver for Told {
+    async fn post(&self, json: Bytes) -> Result<(), String> {
+        sleep(draw_stall() / 10).await;
+        if kernel::chance(0.3) {
+            return Err("the receiver is down".into());
+        }
+        let message: serde_json::Value = serde_json::from_slice(&json).expect("it is JSON");
+        for record in message["Records"].as_array().expect("it has records") {
+            let text = |it: &serde_json::Value| it.as_str().expect("it is text").to_owned();
+            let (name, new) =
+                (text(&record["keelhaul"]["name"]), text(&record["s3"]["object"]["sequencer"]));
+            let mut all = self.0.lock();
+            let told = all.entry(name.clone()).or_default();
+            let is_in_order = told.contains(&new) || told.last() < Some(&new);
+            require!(is_in_order, Check::Feed, "{name}: {new} is first told after {told:?}");
+            told.insert(new);
+        }
+        Ok(())
+    }
+}
