@@ -29,7 +29,7 @@ A shard knows subscriptions only by their hashes. So each member hashes the firs
 ## What it leaves
 
 - A prefix with no folder, such as `img-`, has the tail read at every change of the bucket. That is still once for all watchers.
-- Each request still begins with a read of every range. A watch within one stem could read only that stem's. But a cursor works with any
+- Each request still begins with a read of every range. A watch within one [stem](stems.md) could read only that stem's. But a cursor works with any
   prefix (O-103), and one whose other numbers stood still would expire, or give old changes, under another.
 - A tail looks at every seat after each read. That is a binary search for each, and was not worth an index by prefix.
 

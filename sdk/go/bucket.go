@@ -15,10 +15,12 @@ type BucketInfo struct {
 	Created time.Time
 	// Feed says that it records its changes, for Watch.
 	Feed bool
+	// Together is as in BucketOptions.
+	Together uint32
 }
 
 func bucketFrom(wire *pb.BucketInfo) BucketInfo {
-	return BucketInfo{wire.Name, time.UnixMilli(int64(wire.CreatedMs)), wire.Feed}
+	return BucketInfo{wire.Name, time.UnixMilli(int64(wire.CreatedMs)), wire.Feed, wire.Together}
 }
 
 // BucketOptions may be nil.
@@ -26,11 +28,15 @@ type BucketOptions struct {
 	Key Key
 	// Feed makes the new bucket record its changes, for Watch.
 	Feed bool
+	// Together keeps the records of names that share their first so many folders together, so that listing
+	// such a folder needs one shard. Nil means 2, and 0 spreads every name. It can never be changed.
+	Together *uint32
 }
 
 // CreateBucket makes a bucket, or fails with ErrBucketExists.
 func (c *Client) CreateBucket(ctx context.Context, bucket string, options *BucketOptions) (BucketInfo, error) {
-	create := &pb.CreateBucket{Bucket: bucket, Key: orDefault(options).Key.wire(), Feed: orDefault(options).Feed}
+	chosen := orDefault(options)
+	create := &pb.CreateBucket{Bucket: bucket, Key: chosen.Key.wire(), Feed: chosen.Feed, Together: chosen.Together}
 	request := &pb.Request{Operation: &pb.Request_CreateBucket{CreateBucket: create}}
 	var info pb.BucketInfo
 	if err := c.begin(ctx, "create bucket", bucket, "", request).writing(create.Key).call(&info); err != nil {

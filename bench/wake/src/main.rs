@@ -42,7 +42,7 @@ async fn main() -> Result<()> {
     let connections = parked.div_ceil(STREAMS_PER_CONNECTION);
     let crowd = connect(connections.max(1))?;
     let (writer, reader) = (connect(2)?, connect(2)?);
-    writer.create_bucket_with(BUCKET, BucketOptions { feed: true, key: None }).await?;
+    writer.create_bucket_with(BUCKET, BucketOptions { feed: true, ..Default::default() }).await?;
     crowd.ready().await?;
     checkpoint("connected").await?;
 

@@ -98,17 +98,13 @@ fn reread<T: Message + Default + PartialEq>(bytes: &Bytes) -> Option<T> {
     Some(record)
 }
 
-/// No cursor may lead a list to a name before its prefix, or into another bucket.
+/// No cursor may lead a list to a name before its prefix.
 pub fn cursor(input: &[u8]) {
     let Ok(request) = List::decode(input) else { return };
     let of_versions =
         ListVersions { list: Some(request.clone()), after_id: Some(1), ..ListVersions::default() };
     let starts = [list::first_name(&request), versions::start_of(&of_versions).map(|it| it.0)];
     for from in starts.into_iter().flatten() {
-        let start = keys::name_prefix(3, keelhaul_model::BucketId(7), &from);
-        assert!(
-            start >= keys::name_prefix(3, keelhaul_model::BucketId(7), request.prefix.as_bytes())
-        );
-        assert!(start < keys::name_prefix(3, keelhaul_model::BucketId(8), &[]));
+        assert!(keys::escaped(&from) >= keys::escaped(request.prefix.as_bytes()));
     }
 }

@@ -26,7 +26,7 @@ mod upgrade;
 
 pub use client::audit_fence::Holders;
 pub use client::backup::{Backup, BackupError, Progress, Salvage};
-pub use client::buckets::{BucketName, Buckets};
+pub use client::buckets::{BucketName, Buckets, NewBucket};
 pub use client::collect::Collector;
 pub use client::feed::{FeedReader, Feeds};
 pub use client::handle::Catalog;

@@ -76,6 +76,9 @@ pub struct BucketOptions {
     pub key: Option<Key>,
     /// Keep a feed of its changes, for [`Client::watch`](crate::Client::watch).
     pub feed: bool,
+    /// Keep the records of names that share their first so many folders together, so that listing such a
+    /// folder needs one shard. The default is 2, and 0 spreads every name. It can never be changed.
+    pub together: Option<u32>,
 }
 
 /// Options for [`Client::delete`](crate::Client::delete).

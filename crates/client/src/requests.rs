@@ -170,12 +170,13 @@ impl Client {
     pub async fn create_configured_bucket(
         &self,
         bucket: &str,
-        BucketOptions { key, feed }: BucketOptions,
+        BucketOptions { key, feed, together }: BucketOptions,
         object_lock: bool,
         documents: impl IntoIterator<Item = (String, Vec<u8>)>,
     ) -> Result<BucketInfo> {
         let (bucket, documents) = (bucket.to_owned(), documents.into_iter().collect());
-        let create = object::CreateBucket { bucket, key: None, feed, object_lock, documents };
+        let create =
+            object::CreateBucket { bucket, key: None, feed, object_lock, documents, together };
         let request = |key| Request::CreateBucket(object::CreateBucket { key, ..create.clone() });
         Operation::write(self, key).call(request, Reply::Answer, |_| None).await
     }

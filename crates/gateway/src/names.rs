@@ -1,9 +1,9 @@
 //! The operations that need only the catalog.
 
 use bytes::Bytes;
-use keelhaul_catalog::{BucketName, WriteRequest};
+use keelhaul_catalog::{BucketName, NewBucket, WriteRequest};
 use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
-use keelhaul_model::limits::{NO_VERSION, SETTINGS_NAME};
+use keelhaul_model::limits::{MAX_TOGETHER, NO_VERSION, SETTINGS_NAME};
 use keelhaul_model::object::condition::Test;
 use keelhaul_model::object::{
     CreateBucket, Delete, DeleteBucket, Head, IdempotencyKey, List, ListBuckets, Probe, Probed,
@@ -18,7 +18,7 @@ use crate::{body, get, settings, validate};
 /// The memory that an entry may take while its page is made. The catalog returns the whole record,
 /// with its metadata and layout. Pages are set aside for this, so that it counts against the tenant.
 const ENTRY_BYTES: usize = 12 << 10;
-/// The catalog also reads a few records ahead in each of its hash partitions, however short the page.
+/// The catalog also reads a few records ahead in each of its ranges, however short the page.
 const LIST_WORKING_BYTES: u64 = 2 << 20;
 
 const BUCKET_PAGE_BYTES: usize = 80 << 10;
@@ -116,9 +116,15 @@ pub(crate) async fn send_page<F: Future<Output = Result<Vec<u8>, Error>>>(
 pub(crate) async fn create_bucket(call: Call<'_>, create: CreateBucket) -> Answer {
     let bucket = call.session.bucket(Verb::Manage, &create.bucket, "")?;
     let key = call.key(create.key.as_ref())?;
+    if create.together > Some(MAX_TOGETHER) {
+        return Err(validate::invalid(format!(
+            "at most {MAX_TOGETHER} folders can be kept together"
+        )));
+    }
     let first = settings::first(call, &create)?;
     let has_settings = first.is_some();
-    let made = call.catalog().buckets().create_with(bucket, key, create.feed, first).await?;
+    let new = NewBucket { has_feed: create.feed, settings: first, together: create.together };
+    let made = call.catalog().buckets().create_with(bucket, key, new).await?;
     if has_settings {
         settings::put_first_in_force(call, bucket).await?;
     }

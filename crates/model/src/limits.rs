@@ -92,3 +92,9 @@ pub const SECOND_QUESTION: u64 = FIRST_QUESTION - 1;
 
 /// What an echo carries: nearly the most that a request can. A block could be longer, but a full gateway has no page.
 pub const ECHO_BYTES: usize = 7 << 10;
+
+/// The most folders of a name that a bucket can keep together (O-50).
+pub const MAX_TOGETHER: u32 = 8;
+
+/// How many a bucket keeps together if its maker does not say. `journal/stems.md` has the evidence.
+pub const DEFAULT_TOGETHER: u32 = 2;

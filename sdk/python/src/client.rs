@@ -244,8 +244,14 @@ impl Client {
         })
     }
 
-    fn create_bucket(&self, py: Python, bucket: String, feed: bool) -> PyResult<Call> {
-        let (client, options) = (self.pool(py)?, BucketOptions { feed, key: None });
+    fn create_bucket(
+        &self,
+        py: Python,
+        bucket: String,
+        feed: bool,
+        together: Option<u32>,
+    ) -> PyResult<Call> {
+        let (client, options) = (self.pool(py)?, BucketOptions { feed, together, key: None });
         Call::new(py, format!("kh://{bucket}"), async move {
             Ok(client.create_bucket_with(&bucket, options).await.map(drop)?)
         })

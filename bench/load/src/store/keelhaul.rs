@@ -91,7 +91,7 @@ impl Connection {
     }
 
     pub(super) async fn make_bucket(&self, feed: bool) -> Result<bool, Failure> {
-        let options = client::BucketOptions { feed, key: None };
+        let options = client::BucketOptions { feed, ..Default::default() };
         match self.client.create_bucket_with(&self.bucket, options).await {
             Ok(_) => Ok(true),
             Err(error) if error.kind() == ErrorKind::BucketExists => Ok(false),

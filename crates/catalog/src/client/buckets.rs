@@ -6,6 +6,7 @@ use bytes::Bytes;
 use keelhaul_model::object::{BucketInfo, BucketPage, BucketSettings, List};
 use keelhaul_model::{BucketId, Stamp};
 use parking_lot::RwLock;
+use prost::Message;
 use tokio::time::{Instant, sleep};
 
 use super::history::History;
@@ -16,7 +17,8 @@ use super::terms;
 use crate::format::clock::Clock;
 use crate::format::commands::{Action, BeginBucketDelete, BucketRequest, DecideBucketDelete};
 use crate::format::keys::{self, NamePosition, Space};
-use crate::format::records::{Bucket, DELETE_BUCKET};
+use crate::format::placement::depth_of;
+use crate::format::records::{Bucket, DELETE_BUCKET, Receipt};
 use crate::format::replies::Reply;
 use crate::format::terms::BucketTerms;
 use crate::shard::retry::Retry;
@@ -42,6 +44,17 @@ impl BucketName<'_> {
     pub(crate) fn tuple(self) -> Bytes {
         keys::tuple(&[self.tenant.as_bytes(), self.name.as_bytes()]).into()
     }
+}
+
+/// What a bucket is to be made with.
+#[derive(Clone, Debug, Default)]
+pub struct NewBucket {
+    /// It keeps a [feed](crate::Feeds) of its changes.
+    pub has_feed: bool,
+    /// Its first ones, which are stored in the same commit.
+    pub settings: Option<Box<BucketSettings>>,
+    /// How many of a name's first folders place its records (O-50).
+    pub together: Option<u32>,
 }
 
 /// The buckets that were found, by their names' tuples. An entry may be stale, but never silently.
@@ -107,7 +120,7 @@ pub struct Buckets<'a> {
 impl Buckets<'_> {
     /// Makes a bucket, or replays the result that `key` had.
     pub async fn create(self, bucket: BucketName<'_>, key: WriteKey) -> Result<BucketInfo> {
-        self.create_with(bucket, key, false, None).await
+        self.create_with(bucket, key, NewBucket::default()).await
     }
 
     /// The same, for a bucket that keeps a [feed](crate::Feeds) of its changes.
@@ -116,19 +129,18 @@ impl Buckets<'_> {
         bucket: BucketName<'_>,
         key: WriteKey,
     ) -> Result<BucketInfo> {
-        self.create_with(bucket, key, true, None).await
+        self.create_with(bucket, key, NewBucket { has_feed: true, ..NewBucket::default() }).await
     }
 
-    /// The same, with first `settings` that are stored in the same commit.
+    /// The same, with every choice.
     pub async fn create_with(
         self,
         bucket: BucketName<'_>,
         key: WriteKey,
-        has_feed: bool,
-        settings: Option<Box<BucketSettings>>,
+        NewBucket { has_feed, settings, together }: NewBucket,
     ) -> Result<BucketInfo> {
         let name = bucket.tuple();
-        let request = BucketRequest { name: name.clone(), key, has_feed, settings };
+        let request = BucketRequest { name: name.clone(), key, has_feed, settings, together };
         let (digest, create) = (request.creation(), Action::CreateBucket(request));
         let retry = &mut self.router.retry();
         let receipt = loop {
@@ -154,8 +166,9 @@ impl Buckets<'_> {
             }
             sleep(SUSPECT_AFTER).await;
         }
-        let created_ms = receipt.answer(digest)?.modified_ms;
-        Ok(BucketInfo { name: bucket.name.to_owned(), created_ms, feed: has_feed })
+        let Receipt { modified_ms: created_ms, size: id, .. } = receipt.answer(digest)?;
+        let together = depth_of(BucketId(id)).unwrap_or(0);
+        Ok(BucketInfo { name: bucket.name.to_owned(), created_ms, feed: has_feed, together })
     }
 
     /// Removes an empty bucket, or replays the result that `key` had.
@@ -194,8 +207,8 @@ impl Buckets<'_> {
         let info = |(position, record): &(Bytes, Bytes)| {
             let name = keys::unescape(&position[prefix.len()..]);
             let name = name.ok_or_else(|| Error::Corrupt("a bucket's name".into()))?;
-            let Bucket { created_ms, has_feed, .. } = format::decode(record)?;
-            Ok(BucketInfo { name, created_ms, feed: has_feed })
+            let Bucket { id, created_ms, has_feed, .. } = format::decode(record)?;
+            Ok(BucketInfo { name, created_ms, feed: has_feed, together: depth_of(id).unwrap_or(0) })
         };
         let buckets = rows.iter().take(PAGE_BUCKETS).map(info).collect::<Result<_>>()?;
         Ok(BucketPage { buckets, more: rows.len() > PAGE_BUCKETS })
@@ -206,23 +219,32 @@ impl Buckets<'_> {
         self,
         wanted: impl Fn(BucketId) -> bool,
     ) -> Result<HashMap<BucketId, (String, String)>> {
-        let parse = |position: &[u8]| {
-            let tenant = keys::unescape(position)?;
-            let name = keys::unescape(&position[keys::tuple(&[tenant.as_bytes()]).len()..])?;
-            Some((tenant, name))
-        };
-        let (mut names, mut next) = (HashMap::new(), Some(Vec::new()));
+        let mut names = HashMap::new();
+        self.each_record(Space::Bucket, PAGE_BUCKETS, |bucket, Bucket { id, .. }| {
+            names.extend(wanted(id).then(|| (id, (bucket.tenant.into(), bucket.name.into()))));
+        })
+        .await?;
+        Ok(names)
+    }
+
+    /// Shows `visit` each record of a space whose keys begin with a bucket's name. It reads `limit` at a time.
+    pub(super) async fn each_record<T: Message + Default>(
+        self,
+        space: Space,
+        limit: usize,
+        mut visit: impl FnMut(BucketName<'_>, T),
+    ) -> Result<()> {
+        let mut next = Some(Vec::new());
         while let Some(from) = next {
-            let bounds =
-                Bounds { space: Space::Bucket, from: &from, until: None, limit: PAGE_BUCKETS };
-            let scan = self.router.scan(bounds, None, &mut self.router.retry()).await?;
+            let bounds = Bounds { space, from: &from, until: None, limit };
+            let scan = self.router.scan(bounds, &mut self.router.retry()).await?;
             for (position, record) in scan.rows {
-                let id = format::decode::<Bucket>(&record)?.id;
-                names.extend(parse(&position).filter(|_| wanted(id)).map(|name| (id, name)));
+                let (tenant, name) = &keys::bucket_in(&position)?;
+                visit(BucketName { tenant, name }, format::decode(&record)?);
             }
             next = scan.next;
         }
-        Ok(names)
+        Ok(())
     }
 
     /// How many buckets of this name have been deleted, as far as that is confirmed.

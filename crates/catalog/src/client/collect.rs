@@ -288,7 +288,7 @@ impl Collector<'_> {
         let (mut chosen, mut next) = (Vec::new(), Some(start));
         while let Some(from) = next {
             let bounds = Bounds { space, from: &from, until: until.as_deref(), limit: BATCH_ROWS };
-            let scan = self.0.scan(bounds, None, &mut self.0.retry()).await?;
+            let scan = self.0.scan(bounds, &mut self.0.retry()).await?;
             for (_, value) in scan.rows {
                 chosen.extend(choose(&value)?);
             }

@@ -5,12 +5,12 @@
 
 use bytes::Bytes;
 
+use super::names::Names;
 use super::router::{Bounds, Router, Scan};
 use crate::Result;
 use crate::format::decode;
-use crate::format::keys::{NamePosition, Space};
+use crate::format::keys::{NAME_OFFSET, NamePosition, Space};
 use crate::format::records::{Kept, Replaced};
-use keelhaul_model::BucketId;
 
 /// Positions and values.
 type Rows = Vec<(Bytes, Bytes)>;
@@ -28,35 +28,58 @@ impl History {
         &mut self,
         router: &Router,
         bounds: Bounds<'_>,
-        bucket_id: Option<BucketId>,
     ) -> Result<(Vec<(NamePosition, Kept)>, Scan)> {
-        let objects = router.scan(bounds, None, &mut router.retry()).await?;
+        let objects = router.scan(bounds, &mut router.retry()).await?;
         let until = objects.next.as_deref().or(bounds.until);
         let bounds = Bounds { space: Space::Kept, until, ..bounds };
-        let mut scan = router.scan(bounds, bucket_id, &mut router.retry()).await?;
-        let versions =
-            self.join(objects.rows, std::mem::take(&mut scan.rows), scan.next.as_deref())?;
-        scan.next = scan.next.or(objects.next);
-        Ok((versions, scan))
+        let kept = router.scan(bounds, &mut router.retry()).await?;
+        self.join_scans(objects, kept, 0)
     }
 
-    /// `kept` are of the same positions as `objects`, unless they stop short at `cut`.
+    /// The same in the order of names.
+    pub(super) async fn read_by_name(
+        &mut self,
+        router: &Router,
+        names: &Names,
+        limit: usize,
+    ) -> Result<(Vec<(NamePosition, Kept)>, Scan)> {
+        let (objects, mut names) = (names.read(router, Space::Object, limit).await?, names.clone());
+        names.merge.until = objects.next.clone().map_or(names.merge.until, Bytes::from);
+        let kept = names.read(router, Space::Kept, limit).await?;
+        self.join_scans(objects, kept, NAME_OFFSET)
+    }
+
+    fn join_scans(
+        &mut self,
+        objects: Scan,
+        mut kept: Scan,
+        offset: usize,
+    ) -> Result<(Vec<(NamePosition, Kept)>, Scan)> {
+        let (rows, cut) = (std::mem::take(&mut kept.rows), kept.next.as_deref());
+        let versions = self.join(objects.rows, rows, cut, offset)?;
+        kept.next = kept.next.or(objects.next);
+        Ok((versions, kept))
+    }
+
+    /// `kept` are of the same positions as `objects`, unless they stop short at `cut`. Positions are
+    /// compared from `offset` on.
     pub(super) fn join(
         &mut self,
         objects: Rows,
         kept: Rows,
         cut: Option<&[u8]>,
+        offset: usize,
     ) -> Result<Vec<(NamePosition, Kept)>> {
         let mut rows = Vec::with_capacity(objects.len() + kept.len());
         for (at, value) in
-            objects.into_iter().take_while(|(at, _)| cut.is_none_or(|cut| **at < *cut))
+            objects.into_iter().take_while(|(at, _)| cut.is_none_or(|cut| at[offset..] < *cut))
         {
             rows.push((at, Kept { record: decode(&value)?, is_marker: false, replaced: None }));
         }
         for (at, value) in kept {
             rows.push((at, decode(&value)?));
         }
-        rows.sort_by(|a, b| a.0.cmp(&b.0));
+        rows.sort_by(|a, b| a.0[offset..].cmp(&b.0[offset..]));
         Ok(rows
             .into_iter()
             .filter_map(|(at, it)| self.admit(NamePosition::within(&at), it))

@@ -15,6 +15,7 @@ use crate::format::commands::{Action, PurgeLimits};
 use crate::format::footprint::Footprint;
 use crate::format::index::{Expire, Index, IndexKeys, IndexList, Indexed, Reindex};
 use crate::format::keys::{self, KeySpan, NamePosition, Space};
+use crate::format::placement::Runs;
 use crate::format::records::{BucketState, Counter, Kept};
 use crate::format::replies::Reply;
 use crate::map::routes::Range;
@@ -195,9 +196,9 @@ impl<'a> Indexes<'a> {
         from: &[u8],
     ) -> Result<(Vec<(Bytes, Bytes)>, Option<Bytes>)> {
         let (router, space, mut rows) = (&self.catalog.router, index.space(), Vec::new());
-        for partition in 0..router.maps.routes(&mut router.retry()).await?.partitions {
-            let bucket = keys::name_prefix(partition as u8, self.bucket.id, &[]);
-            let named = KeySpan::of_prefix(space.suffixed(&bucket, &index.prefix));
+        let partitions = router.maps.routes(&mut router.retry()).await?.partitions;
+        for head in Vec::from_iter(Runs::under(partitions, self.bucket.id, "").heads()) {
+            let named = KeySpan::of_prefix(space.suffixed(&head, &index.prefix));
             let own = self.range.keys_in(space);
             let start = named.start.max(own.start).max(space.key(from));
             let span = KeySpan { start, end: named.end.min(own.end) };

@@ -1,4 +1,4 @@
-//! Listing: a merge of one ordered scan for each hash partition.
+//! Listing: a merge of one ordered scan for each range that can have the names.
 //!
 //! A page holds every write that succeeded before it was asked for, but it is no snapshot.
 
@@ -11,15 +11,18 @@ use keelhaul_model::limits::{MAX_LIST_ENTRIES, MAX_NAME_BYTES};
 use keelhaul_model::object::list_page::Entry;
 use keelhaul_model::object::{List, ListPage, ObjectInfo};
 
-use super::router::{Bounds, Router, Scan};
-use crate::format::keys::{self, NamePosition, Space};
+use super::names::Names;
+use super::router::{Router, Scan};
+use crate::format::keys::{self, Space};
+use crate::format::placement::Runs;
 use crate::format::records::Record;
+use crate::map::routes::Routes;
 use crate::shard::retry::Retry;
 use crate::{Error, Result, format};
 
 /// A cursor is this byte, then the least name that the next page may hold.
 const CURSOR_FORMAT: u8 = 1;
-/// Each large directory costs a round of reads. After this many, a page ends early.
+/// A shard may end its answer early. After this many rounds of reads, so does a page.
 const MAX_ROUNDS: usize = 128;
 
 /// A page of a list, and how old its objects are.
@@ -46,7 +49,7 @@ pub(super) async fn page(
     Ok((AgedPage { page: ListPage { entries, next }, ages }, closed))
 }
 
-/// What is listed. There is one for each partition.
+/// What is listed. There is one for each range.
 pub(super) trait Listing: Default {
     type Entry;
 
@@ -54,12 +57,12 @@ pub(super) trait Listing: Default {
 
     fn directory(name: String) -> Self::Entry;
 
-    /// The first entries within `bounds`. The scan says where to go on.
+    /// The first entries of `names`, from about `limit` rows. The scan says where to go on.
     fn next(
         &mut self,
         router: &Router,
-        bounds: Bounds<'_>,
-        bucket_id: BucketId,
+        names: &Names,
+        limit: usize,
     ) -> impl Future<Output = Result<(Vec<Self::Entry>, Scan)>> + Send;
 }
 
@@ -81,10 +84,10 @@ impl Listing for Current {
     async fn next(
         &mut self,
         router: &Router,
-        bounds: Bounds<'_>,
-        bucket_id: BucketId,
+        names: &Names,
+        limit: usize,
     ) -> Result<(Vec<Self::Entry>, Scan)> {
-        let scan = router.scan(bounds, Some(bucket_id), &mut router.retry()).await?;
+        let scan = names.read(router, Space::Object, limit).await?;
         let mut entries = Vec::with_capacity(scan.rows.len());
         for (position, record) in &scan.rows {
             let Record { info, stamp_ms, .. } = format::decode(record)?;
@@ -122,29 +125,42 @@ impl Merge<'_> {
         bucket_id: BucketId,
         retry: &mut Retry,
     ) -> Result<Merged<L::Entry>> {
-        let limit = match self.request.limit {
+        loop {
+            let parts = self.parts::<L>(&*router.maps.routes(retry).await?, bucket_id);
+            match self.merge(router, parts).await {
+                Err(Error::Conflict) => retry.pause("a key range has moved").await?,
+                merged => return merged,
+            }
+        }
+    }
+
+    async fn merge<L: Listing>(
+        &self,
+        router: &Router,
+        mut parts: Vec<Part<L>>,
+    ) -> Result<Merged<L::Entry>> {
+        let (request, mut from) = (self.request, self.from.clone());
+        let limit = match request.limit {
             0 => MAX_LIST_ENTRIES,
             limit => limit.min(MAX_LIST_ENTRIES),
         } as usize;
-        let mut partitions =
-            self.partitions::<L>(router.maps.routes(retry).await?.partitions, bucket_id);
-        let Self { request, mut from, .. } = self;
         let (mut entries, mut rounds) = (Vec::new(), 0);
         let more = loop {
-            if partitions.iter().any(Partition::is_starved) {
+            if parts.iter().any(Part::is_starved) {
                 if entries.len() == limit || rounds >= MAX_ROUNDS && !entries.is_empty() {
                     break true;
                 }
                 rounds += 1;
-                // A partition's share of what is missing, two standard deviations more, and one to
-                // show what follows: one round is nearly always enough.
-                let share = (limit - entries.len()).div_ceil(partitions.len());
-                let wanted = share + 2 * share.isqrt() + 1;
-                let starved = partitions.iter_mut().filter(|partition| partition.is_starved());
-                try_join_all(starved.map(|partition| partition.refill(router, wanted))).await?;
+                // A range's share of what is missing, and two standard deviations more: if the names
+                // are spread, one round is nearly always enough.
+                let missing = limit - entries.len();
+                let share = missing.div_ceil(parts.len());
+                let wanted = share + 2 * share.isqrt();
+                let starved = parts.iter_mut().filter(|part| part.is_starved());
+                try_join_all(starved.map(|part| part.refill(router, wanted, missing))).await?;
                 continue;
             }
-            let heads = partitions.iter_mut().filter(|partition| !partition.buffer.is_empty());
+            let heads = parts.iter_mut().filter(|part| !part.buffer.is_empty());
             let least = heads.min_by(|a, b| L::name(&a.buffer[0]).cmp(L::name(&b.buffer[0])));
             let Some(mut entry) = least.and_then(|s| s.buffer.pop_front()) else { break false };
             if entries.len() == limit {
@@ -152,38 +168,33 @@ impl Merge<'_> {
             }
             if let Some(directory) = directory_of(L::name(&entry), request) {
                 from = past(directory);
-                partitions.iter_mut().for_each(|partition| partition.skip_to(&from));
+                let tail = keys::escaped(&from);
+                parts.iter_mut().for_each(|part| part.skip_to(&from, &tail));
                 entry = L::directory(directory.to_owned());
             } else {
                 from = keys::just_after(L::name(&entry).as_bytes());
             }
             entries.push(entry);
         };
-        let closed = partitions.iter().any(|partition| partition.closed);
+        let closed = parts.iter().any(|part| part.closed);
         Ok(Merged { entries, next: more.then_some(from), closed })
     }
 
-    fn partitions<L: Listing>(&self, count: u32, bucket_id: BucketId) -> Vec<Partition<L>> {
-        let prefix = &self.request.prefix;
-        let only = self.exact.then(|| NamePosition::new(count, bucket_id, prefix));
-        let partition = |number| Partition {
-            listing: L::default(),
-            number,
-            bucket_id,
-            buffer: VecDeque::new(),
-            next: Some(
-                [&keys::name_prefix(number, bucket_id, &self.from)[..], &self.suffix].concat(),
-            ),
-            until: match &only {
-                Some(name) => keys::successor(name.as_bytes()),
-                None => keys::successor(&keys::name_prefix(number, bucket_id, prefix.as_bytes())),
-            },
-            appetite: MAX_LIST_ENTRIES as usize,
-            closed: false,
+    fn parts<L: Listing>(&self, routes: &Routes, bucket_id: BucketId) -> Vec<Part<L>> {
+        let List { prefix, delimiter, .. } = self.request;
+        let runs = if self.exact { Runs::of } else { Runs::under };
+        let from = [&keys::escaped(&self.from)[..], &self.suffix].concat();
+        let part = |mut names: Names| {
+            if self.exact {
+                names.merge.until = [&names.merge.from[..], &[1]].concat().into();
+            }
+            names.skip_to(&from);
+            names.skip_folders(delimiter);
+            let (listing, buffer) = Default::default();
+            Part { listing, names, buffer, has_more: true, last_limit: 0, closed: false }
         };
-        let is_wanted =
-            |number: &u8| only.as_ref().is_none_or(|name| name.as_bytes()[0] == *number);
-        (0..count).map(|number| number as u8).filter(is_wanted).map(partition).collect()
+        let all = Names::under(routes, &runs(routes.partitions, bucket_id, prefix), prefix);
+        all.into_iter().map(part).collect()
     }
 }
 
@@ -218,53 +229,38 @@ fn past(directory: &str) -> Vec<u8> {
     [directory.as_bytes(), &[u8::MAX]].concat()
 }
 
-/// One partition's part of a list.
-struct Partition<L: Listing> {
+/// One range's part of a list.
+struct Part<L: Listing> {
     listing: L,
-    number: u8,
-    bucket_id: BucketId,
+    /// Those after the buffer.
+    names: Names,
     buffer: VecDeque<L::Entry>,
-    /// The position to read from next, unless all has been read.
-    next: Option<Vec<u8>>,
-    until: Option<Vec<u8>>,
-    /// Shrinks when what was read gets skipped, so large directories are barely entered.
-    appetite: usize,
+    has_more: bool,
+    last_limit: usize,
     closed: bool,
 }
 
-impl<L: Listing> Partition<L> {
-    /// Whether the merge must wait for this partition.
+impl<L: Listing> Part<L> {
+    /// Whether the merge must wait for this range.
     fn is_starved(&self) -> bool {
-        self.buffer.is_empty() && self.next.is_some()
+        self.buffer.is_empty() && self.has_more
     }
 
-    async fn refill(&mut self, router: &Router, wanted: usize) -> Result<()> {
-        let Some(mut from) = self.next.take() else { return Ok(()) };
-        let mut until = self.until.clone();
-        // A read of nothing still has to notice a deleted bucket.
-        if until.as_ref().is_some_and(|until| from >= *until) {
-            from = keys::name_prefix(self.number, self.bucket_id, &[u8::MAX]);
-            until = Some(keys::just_after(&from));
-        }
-        let limit = wanted.min(self.appetite);
-        self.appetite = 2 * limit;
-        let bounds = Bounds { space: Space::Object, from: &from, until: until.as_deref(), limit };
-        let (entries, scan) = self.listing.next(router, bounds, self.bucket_id).await?;
-        self.buffer = entries.into();
-        self.next = scan.next;
+    /// One that has run out may hold a large stem, so it reads four times as much as before. One row
+    /// more than is `missing` shows whether the page is the last.
+    async fn refill(&mut self, router: &Router, wanted: usize, missing: usize) -> Result<()> {
+        self.last_limit = wanted.max(4 * self.last_limit).min(missing) + 1;
+        let (entries, scan) = self.listing.next(router, &self.names, self.last_limit).await?;
+        (self.buffer, self.has_more) = (entries.into(), scan.next.is_some());
+        self.names.skip_to(&scan.next.unwrap_or_default());
         self.closed |= scan.closed;
         Ok(())
     }
 
-    fn skip_to(&mut self, name: &[u8]) {
+    /// `tail` is `name`, escaped.
+    fn skip_to(&mut self, name: &[u8], tail: &[u8]) {
         let skipped = self.buffer.partition_point(|entry| L::name(entry).as_bytes() < name);
         self.buffer.drain(..skipped);
-        if let Some(next) = self.next.as_mut().filter(|_| self.buffer.is_empty()) {
-            let position = keys::name_prefix(self.number, self.bucket_id, name);
-            if *next < position {
-                *next = position;
-                self.appetite = (self.appetite / 8).max(2);
-            }
-        }
+        self.names.skip_to(tail);
     }
 }

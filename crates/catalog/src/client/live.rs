@@ -166,7 +166,7 @@ impl Objects<'_> {
         while let Some(from) = next {
             let (space, until, limit) = (Space::Live, until.as_deref(), DISPLACED_PER_READ);
             let bounds = Bounds { space, from: &from, until, limit };
-            let scan = self.0.router.scan(bounds, None, &mut self.0.router.retry()).await?;
+            let scan = self.0.router.scan(bounds, &mut self.0.router.retry()).await?;
             for (_, value) in &scan.rows {
                 let record: Displaced = decode(value)?;
                 count += u64::from(record.rank <= roster.revision);

@@ -18,6 +18,7 @@ pub(crate) mod list;
 pub(crate) mod live;
 mod map_copies;
 pub(crate) mod multipart;
+mod names;
 pub(crate) mod objects;
 mod pinned;
 mod places;

@@ -8,7 +8,6 @@ use keelhaul_model::mirror::take_places;
 use keelhaul_model::object::{BucketSettings, MirrorPlace, PlacePage};
 
 use super::buckets::{BucketName, Buckets};
-use super::router::Bounds;
 use crate::format::commands::{Entry, Swap};
 use crate::format::keys::{self, KeySpan, Space};
 use crate::transport::{Query, Span};
@@ -85,22 +84,8 @@ impl Buckets<'_> {
     }
 
     /// Shows `visit` every place of every bucket.
-    pub async fn each_place(
-        self,
-        mut visit: impl FnMut(BucketName<'_>, MirrorPlace),
-    ) -> Result<()> {
-        let mut next = Some(Vec::new());
-        while let Some(from) = next {
-            let limit = PAGE_PLACES as usize;
-            let bounds = Bounds { space: Space::Place, from: &from, until: None, limit };
-            let scan = self.router.scan(bounds, None, &mut self.router.retry()).await?;
-            for (position, record) in scan.rows {
-                let (tenant, name) = &keys::bucket_in(&position)?;
-                visit(BucketName { tenant, name }, format::decode(&record)?);
-            }
-            next = scan.next;
-        }
-        Ok(())
+    pub async fn each_place(self, visit: impl FnMut(BucketName<'_>, MirrorPlace)) -> Result<()> {
+        self.each_record(Space::Place, PAGE_PLACES as usize, visit).await
     }
 
     /// Gives rows to the places that every bucket's settings had before catalog format 5.

@@ -14,14 +14,13 @@ use super::revocation::{self, Author};
 use crate::evaluate::Clock;
 use crate::format::commands::{Action, Command};
 use crate::format::guard::{Departure, Guard};
-use crate::format::keys::{self, NamePosition, Space};
-use crate::format::records::BucketState;
+use crate::format::keys::{NamePosition, Space};
 use crate::format::replies::Reply;
 use crate::map::routes::Range;
 use crate::map::{Maps, Options};
 use crate::moves::mover;
 use crate::shard::retry::Retry;
-use crate::transport::{Answer, AttemptContext, Proof, Query, ShardSet, Span, Work};
+use crate::transport::{Answer, AttemptContext, Proof, Query, ShardSet, Work};
 use crate::{Error, Result, format};
 
 /// How long a caller waits for a range's mover, before it takes that one for dead. Shorter stalls
@@ -230,29 +229,12 @@ impl Router {
     }
 
     /// Reads from the start of `bounds`, stopping at the end of the range that holds it.
-    pub(crate) async fn scan(
-        &self,
-        bounds: Bounds<'_>,
-        bucket_id: Option<BucketId>,
-        retry: &mut Retry,
-    ) -> Result<Scan> {
+    pub(crate) async fn scan(&self, bounds: Bounds<'_>, retry: &mut Retry) -> Result<Scan> {
         let Bounds { space, from, until, limit } = bounds;
         let cut = |range: &Range| range.end.clone().filter(|end| until.is_none_or(|u| **end < *u));
         let query = |range: &Range| {
             let end = cut(range).as_deref().or(until).map_or(space.end(), |end| space.key(end));
-            Query {
-                keys: bucket_id
-                    .map(|id| keys::bucket_state(&range.start, id))
-                    .into_iter()
-                    .collect(),
-                span: Some(Span {
-                    start: space.key(from),
-                    end,
-                    limit: Some(limit as u32),
-                    max_bytes: None,
-                }),
-                incidental: 1,
-            }
+            Query::span(space.key(from), end, Some(limit as u32))
         };
         let place = if Space::BY_POSITION.contains(&space) {
             Destination::At(from)
@@ -260,11 +242,10 @@ impl Router {
             Destination::Root
         };
         let (range, guard, answer) = self.read(place, retry, query).await?;
-        let Answer { values, rows, next, clock, .. } = answer;
+        let Answer { rows, next, clock, .. } = answer;
         let rows = rows.into_iter().map(|(key, value)| (key.slice(1..), value)).collect();
         let next = next.map(|key| key[1..].to_vec()).or_else(|| cut(&range));
-        let closed = values.first().map_or(Ok(false), BucketState::shows_closed)?;
-        Ok(Scan { rows, next, closed, range, guard, clock })
+        Ok(Scan { rows, next, closed: false, range, guard, clock })
     }
 
     /// The first rows of `bounds`. There are fewer than its limit only if there are no more.
@@ -272,7 +253,7 @@ impl Router {
         let (mut rows, mut next) = (Vec::new(), Some(bounds.from.to_vec()));
         while let Some(from) = next.filter(|_| rows.len() < bounds.limit) {
             let rest = Bounds { from: &from, limit: bounds.limit - rows.len(), ..bounds };
-            let scan = self.scan(rest, None, &mut self.retry()).await?;
+            let scan = self.scan(rest, &mut self.retry()).await?;
             rows.extend(scan.rows);
             next = scan.next;
         }

@@ -214,7 +214,7 @@ impl Scanner<'_> {
     ) -> Result<(Scan, Option<Cursor>)> {
         let Cursor { from, until } = cursor;
         let bounds = Bounds { space, from, until: until.as_deref(), limit: PAGE_ROWS };
-        let mut scan = self.0.scan(bounds, None, &mut self.0.retry()).await?;
+        let mut scan = self.0.scan(bounds, &mut self.0.retry()).await?;
         let next = scan.next.take().map(|from| Cursor { from, until: until.clone() });
         Ok((scan, next))
     }

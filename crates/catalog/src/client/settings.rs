@@ -6,9 +6,9 @@ use keelhaul_model::object::BucketSettings;
 use prost::Message;
 
 use super::buckets::{BucketName, Buckets};
-use super::router::{Bounds, Destination};
+use super::router::Destination;
 use crate::format::commands::{Entry, Swap};
-use crate::format::keys::{self, LAST_UNDO_NUMBER, Space};
+use crate::format::keys::{LAST_UNDO_NUMBER, Space};
 use crate::format::records::{Bucket, Counter};
 use crate::format::terms::BucketTerms;
 use crate::shard::retry::Retry;
@@ -38,19 +38,9 @@ impl Buckets<'_> {
     /// Shows `visit` the name and the stored settings of each bucket that has ever had any.
     pub async fn each_settings(
         self,
-        mut visit: impl FnMut(BucketName<'_>, BucketSettings),
+        visit: impl FnMut(BucketName<'_>, BucketSettings),
     ) -> Result<()> {
-        let mut next = Some(Vec::new());
-        while let Some(from) = next {
-            let bounds = Bounds { space: Space::Settings, from: &from, until: None, limit: 64 };
-            let scan = self.router.scan(bounds, None, &mut self.router.retry()).await?;
-            for (position, record) in scan.rows {
-                let (tenant, name) = &keys::bucket_in(&position)?;
-                visit(BucketName { tenant, name }, format::decode(&record)?);
-            }
-            next = scan.next;
-        }
-        Ok(())
+        self.each_record(Space::Settings, 64, visit).await
     }
 
     /// Stores `settings` with the next revision, if theirs is still the current one.

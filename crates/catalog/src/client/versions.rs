@@ -4,14 +4,15 @@ use keelhaul_model::limits::ALIASES;
 use keelhaul_model::object::{
     Condition, Edit, ListVersions, ObjectInfo, Retention, VersionEntry, VersionPage, VersionRemoved,
 };
-use keelhaul_model::{BucketId, Version, now_ms};
+use keelhaul_model::{Version, now_ms};
 use prost::Message;
 
 use super::history::History;
 use super::list::{self, Listing, Merge};
+use super::names::Names;
 use super::objects::{Object, Objects};
 use super::request::request_digest;
-use super::router::{Bounds, Destination, Router, Scan};
+use super::router::{Destination, Router, Scan};
 use crate::format::commands::{Intent, Removal, WriteStep};
 use crate::format::keys::{self, Note};
 use crate::format::records::{BucketState, Counter, GarbageRecord, Kept, Receipt};
@@ -338,10 +339,10 @@ impl Listing for History {
     async fn next(
         &mut self,
         router: &Router,
-        bounds: Bounds<'_>,
-        bucket_id: BucketId,
+        names: &Names,
+        limit: usize,
     ) -> Result<(Vec<VersionEntry>, Scan)> {
-        let (versions, scan) = self.read(router, bounds, Some(bucket_id)).await?;
+        let (versions, scan) = self.read_by_name(router, names, limit).await?;
         let entries = versions.into_iter().map(|(at, Kept { record, is_marker, replaced })| {
             Ok(VersionEntry {
                 name: keys::owner_at(at.as_bytes())?.name,

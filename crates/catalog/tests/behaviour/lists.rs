@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use futures::future::join_all;
-use keelhaul_catalog::Error;
+use keelhaul_catalog::{BucketName, Error, NewBucket};
 use keelhaul_model::object::List;
 use rand::prelude::*;
 
-use crate::harness::{BUCKET, Gateway, World, new_key};
+use crate::harness::{BUCKET, Gateway, World, key, new_key};
+use crate::moves::{begin_at, finish, stored};
 
 async fn fill(gateway: &Gateway, names: impl IntoIterator<Item = &String>) {
     let puts = names.into_iter().map(|name| gateway.put(name, new_key(), name));
@@ -86,4 +87,64 @@ async fn a_list_reads_little_more_than_it_returns() {
     );
     let counts = gateway.tap.counts();
     assert!(counts.rows < 2000, "{counts:?}");
+}
+
+fn segments(numbers: std::ops::Range<u32>) -> Vec<String> {
+    numbers.map(|number| format!("films/8841/{number:04}.ts")).collect()
+}
+
+/// The names under `prefix`, and how many reads their one page took.
+async fn listed(gateway: &Gateway, prefix: &str) -> (Vec<String>, usize) {
+    gateway.tap.counts();
+    let entries = all_pages(gateway, List { prefix: prefix.into(), ..List::default() }).await;
+    (entries.into_iter().map(|it| it.0).collect(), gateway.tap.counts().reads)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_50_a_stem_is_listed_by_one_shard_and_what_is_above_it_by_one_read_of_each() {
+    let world = World::start().await;
+    let (gateway, names) = (world.gateway_that_never_polls(), segments(0..50));
+    fill(&gateway, &names).await;
+    assert!(stored(&world, b'o').await.contains(&0));
+    assert_eq!(listed(&gateway, "films/8841/").await, (names.clone(), 1));
+    assert_eq!(listed(&gateway, "films/").await, (names, 2));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_50_a_stem_can_be_split_so_that_both_shards_take_its_next_names() {
+    let world = World::start().await;
+    let (keeper, stale) = (world.gateway(), world.gateway_that_never_polls());
+    fill(&stale, &segments(0..100)).await;
+    let mut keys = world.rows(0, b'o'..b'p').await;
+    keys.append(&mut world.rows(1, b'o'..b'p').await);
+    // Once among the names of one lane, and once between two lanes.
+    for (index, length) in [(90, usize::MAX), (60, 2)] {
+        let position = &keys.keys().nth(index).unwrap()[1..];
+        begin_at(&keeper, position.iter().copied().take(length).collect()).await;
+        finish(&keeper).await;
+        assert_eq!(listed(&stale, "films/8841/").await.0, segments(0..100));
+    }
+    let before = stored(&world, b'o').await;
+    fill(&stale, &segments(100..200)).await;
+    let after = stored(&world, b'o').await;
+    assert!([0, 1].iter().all(|&it| after[it] >= before[it] + 25), "{before:?} {after:?}");
+    assert_eq!(listed(&stale, "").await.0, segments(0..200));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_50_a_bucket_that_is_made_again_keeps_as_many_folders_together() {
+    let world = World::start().await;
+    let (gateway, bucket) = (world.gateway(), BucketName { name: "other", ..BUCKET });
+    let make = async |key, together| {
+        let new = NewBucket { together, ..NewBucket::default() };
+        gateway.buckets().create_with(bucket, key, new).await.map(|it| it.together)
+    };
+    assert_eq!(make(key("make"), Some(1)).await, Ok(1));
+    assert_eq!(make(key("make"), Some(3)).await, Err(Error::KeyReused));
+    gateway.buckets().delete(bucket, new_key()).await.unwrap();
+    assert_eq!(make(key("make"), Some(1)).await, Ok(1));
+    assert!(matches!(make(new_key(), Some(3)).await, Err(Error::Invalid(_))));
+    assert_eq!(make(new_key(), None).await, Ok(1));
+    let buckets = gateway.buckets().list(BUCKET.tenant, "").await.unwrap().buckets;
+    assert_eq!(Vec::from_iter(buckets.iter().map(|it| it.together)), [2, 1]);
 }

@@ -31,8 +31,12 @@ pub(crate) async fn edit_map(keeper: &Gateway, edit: impl FnOnce(&mut ClusterMap
 
 /// Begins to move the range that holds `partition`, from there on, to the other of the two shards.
 pub(crate) async fn begin(keeper: &Gateway, partition: u8) {
+    begin_at(keeper, vec![partition]).await;
+}
+
+/// The same from any position.
+pub(crate) async fn begin_at(keeper: &Gateway, start: Vec<u8>) {
     let begin = |map: &mut ClusterMap| {
-        let start = vec![partition];
         let source = map.ranges.iter().rfind(|range| range.start <= start).cloned();
         let (destination, epoch) =
             (ShardId(1 - source.as_ref().unwrap().shard.0), map.epoch.next());
@@ -50,7 +54,7 @@ pub(crate) async fn finish(keeper: &Gateway) {
 }
 
 /// How many records of this space the two shards hold, whether they own them or not.
-async fn stored(world: &World, space: u8) -> [usize; 2] {
+pub(crate) async fn stored(world: &World, space: u8) -> [usize; 2] {
     [world.rows(0, space..space + 1).await.len(), world.rows(1, space..space + 1).await.len()]
 }
 

@@ -375,6 +375,9 @@ pub struct BucketRequest {
     /// The documents and the pending versioning with which it is to be made.
     #[prost(message, optional, boxed, tag = "4")]
     pub settings: Option<Box<keelhaul_model::object::BucketSettings>>,
+    /// The [depth](super::placement) of its stems, if its maker has chosen one.
+    #[prost(uint32, optional, tag = "5")]
+    pub together: Option<u32>,
 }
 
 impl BucketRequest {
@@ -382,7 +385,9 @@ impl BucketRequest {
     pub fn creation(&self) -> u64 {
         let kind = if self.has_feed { CREATE_BUCKET_WITH_FEED } else { CREATE_BUCKET };
         let settings = self.settings.as_ref().map(|it| it.encode_to_vec());
-        kind | settings.map_or(0, |it| u64::from(keelhaul_model::checksum::crc32c(&it)) << 32)
+        let together = self.together.map_or(0, |it| u64::from(it).saturating_add(1) << 16);
+        (kind | settings.map_or(0, |it| u64::from(keelhaul_model::checksum::crc32c(&it)) << 32))
+            ^ together
     }
 }
 

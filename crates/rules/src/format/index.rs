@@ -50,7 +50,7 @@ pub struct Index {
 impl Index {
     /// One that has yet to be filled.
     pub fn new(target: ExpiryTarget, prefix: &str) -> Self {
-        let prefix = keys::name_prefix(0, BucketId(0), prefix.as_bytes()).split_off(NAME_OFFSET);
+        let prefix = keys::escaped(prefix.as_bytes());
         let (target, prefix, cursor) = (target.into(), prefix.into(), Some(Bytes::new()));
         Self { target, prefix, cursor, ..Self::default() }
     }

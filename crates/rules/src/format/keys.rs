@@ -5,11 +5,11 @@
 //! object's position is
 //!
 //! ```text
-//! hash partition (1 byte) | bucket id (8) | name, escaped | 0x00
+//! hash partition (1 byte) | lane and bucket id (8) | name, escaped | 0x00
 //! ```
 //!
 //! and records that a name has several of add a suffix. No position begins with another, so a
-//! suffix never disturbs the order of names.
+//! suffix never disturbs the order of names. [`placement`] chooses the partition and the lane.
 
 use bytes::{BufMut, Bytes};
 use keelhaul_model::checksum::crc32c;
@@ -17,6 +17,7 @@ use keelhaul_model::chunk::{ChunkId, Owner, UploadId};
 use keelhaul_model::{BucketId, Epoch, Version};
 use prost::Message;
 
+use super::placement::{self, Head, Runs};
 use crate::{Error, Result};
 
 /// The keys from `start` up to, but not including, `end`.
@@ -55,7 +56,7 @@ impl Entry {
 }
 
 /// The bytes of a position that come before the name.
-pub(super) const NAME_OFFSET: usize = 9;
+pub const NAME_OFFSET: usize = size_of::<Head>();
 
 // The root shard's records that there is one of. Their letter is `M`.
 pub const MAP: Bytes = Bytes::from_static(b"Mmap");
@@ -266,7 +267,8 @@ const REPORTED_FOLDERS: usize = 8;
 /// No record has this key. A shard reports it at each write of an object in the deepest folder that holds
 /// all the names which begin with `prefix`, if there is such a folder.
 pub fn folder_of(bucket_id: BucketId, prefix: &str) -> Option<Bytes> {
-    folders_of(&Space::Object.key(&name_prefix(0, bucket_id, prefix.as_bytes()))).pop()
+    let head = placement::head(0, bucket_id.0);
+    folders_of(&Space::Object.suffixed(&head, &escaped(prefix.as_bytes()))).pop()
 }
 
 /// The keys of the [folders](folder_of) that are reported at a write of `key`.
@@ -345,7 +347,9 @@ pub struct NamePosition(#[prost(bytes = "bytes", tag = "1")] Bytes);
 
 impl NamePosition {
     pub fn new(partitions: u32, bucket_id: BucketId, name: &str) -> Self {
-        let mut position = name_prefix(partition_of(name, partitions), bucket_id, name.as_bytes());
+        let mut position = Vec::with_capacity(NAME_OFFSET + name.len() + 1);
+        position.extend(Runs::of(partitions, bucket_id, name).heads().flatten());
+        escape(name.as_bytes(), &mut position);
         position.push(0);
         Self(position.into())
     }
@@ -431,7 +435,7 @@ impl NamePosition {
 }
 
 pub fn bucket_id_at(position: &[u8]) -> Option<BucketId> {
-    Some(BucketId(u64::from_be_bytes(position.get(1..NAME_OFFSET)?.try_into().ok()?)))
+    position.first_chunk().copied().map(placement::bucket_of)
 }
 
 /// What follows a name's position in the key of a kept version.
@@ -448,20 +452,12 @@ pub fn owner_at(position: &[u8]) -> Result<Owner> {
     parse().ok_or_else(|| Error::Corrupt(format!("key {}", position.escape_ascii())))
 }
 
-/// What the positions of a partition's names that begin with `prefix` begin with. It is also a lower
+/// What follows the head in the positions of the names that begin with `prefix`. It is also a lower
 /// bound for exactly those names that are not less than `prefix`.
-pub fn name_prefix(partition: u8, bucket_id: BucketId, prefix: &[u8]) -> Vec<u8> {
-    let mut position = Vec::with_capacity(NAME_OFFSET + prefix.len() + 1);
-    position.push(partition);
-    position.put_u64(bucket_id.0);
-    escape(prefix, &mut position);
-    position
-}
-
-/// A CRC is linear, so similar names could share its low bits. The multiplication mixes them.
-fn partition_of(name: &str, partitions: u32) -> u8 {
-    let hash = u64::from(crc32c(name.as_bytes())).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-    ((hash * u64::from(partitions)) >> 32) as u8
+pub fn escaped(prefix: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(prefix.len() + 1);
+    escape(prefix, &mut bytes);
+    bytes
 }
 
 /// `parts`, each escaped and ended with a zero: they sort as the tuple does.
@@ -536,7 +532,7 @@ mod tests {
             // A suffix, such as a version, keeps the order of names.
             prop_assert_eq!(at_a.receipt(&[u8::MAX; 8]) < at_b.receipt(&[]), a < b);
 
-            let bound = name_prefix(0, BucketId(255), b.as_bytes());
+            let bound = [&placement::head(0, 255)[..], &escaped(b.as_bytes())].concat();
             prop_assert_eq!(at_a.0 >= bound, a >= b);
             let within = at_a.0 >= bound && at_a.0 < successor(&bound).unwrap();
             prop_assert_eq!(within, a.starts_with(&b));
@@ -563,7 +559,8 @@ mod tests {
     fn names_that_count_upwards_spread_over_the_partitions() {
         let mut counts = [0; 16];
         for n in 0..16_000 {
-            counts[usize::from(partition_of(&format!("job/7/segment-{n:06}.ts"), 16))] += 1;
+            let position = NamePosition::new(16, BucketId(1), &format!("job/7/segment-{n:06}.ts"));
+            counts[usize::from(position.0[0])] += 1;
         }
         assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
     }

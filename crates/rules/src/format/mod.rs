@@ -9,6 +9,7 @@ pub mod guard;
 pub mod index;
 pub mod keys;
 pub mod live;
+pub mod placement;
 pub mod records;
 pub mod referrer;
 pub mod replies;

@@ -189,6 +189,7 @@ pub struct Receipt {
     /// The version written or deleted; 0 for none.
     #[prost(message, required, tag = "4")]
     pub version: Version,
+    /// Or the id of the bucket that was made.
     #[prost(uint64, tag = "5")]
     pub size: u64,
     #[prost(fixed64, tag = "6")]

@@ -5,7 +5,7 @@
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use keelhaul_model::checksum::crc32c;
-use keelhaul_model::limits::{MAX_BUCKET_NAMES, SETTINGS_LEASE};
+use keelhaul_model::limits::{DEFAULT_TOGETHER, MAX_BUCKET_NAMES, SETTINGS_LEASE};
 use keelhaul_model::object::BucketSettings;
 
 use super::view::View;
@@ -14,22 +14,30 @@ use crate::format::commands::{
     BeginBucketDelete, BucketRequest, DecideBucketDelete, NoteRefusal, WriteKey,
 };
 use crate::format::keys::{self, KeySpan, LAST_BUCKET_ID, Space};
+use crate::format::placement::{depth_of, new_id};
 use crate::format::records::{Bucket, Counter, DELETE_BUCKET, Outcome, Receipt};
 use crate::format::replies::Reply;
 use crate::{Error, Result};
-use keelhaul_model::{BucketId, Stamp};
+use keelhaul_model::Stamp;
 
 /// It is declined if it must wait a little.
 pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Reply> {
     if let Break(reply) = admit(view, request)? {
         return Ok(reply);
     }
-    let BucketRequest { name, key, has_feed, settings } = request;
+    let BucketRequest { name, key, has_feed, settings, together } = request;
     if view.has(&Space::Bucket.key(name)) {
         return Ok(decide(view, name, key, request.creation(), Outcome::BucketExists));
     }
     view.need_room()?;
     let record = match view.get::<Bucket>(&Space::FormerBucket.key(name))? {
+        Some(Bucket { id, .. }) if together.is_some_and(|it| it != depth_of(id).unwrap_or(0)) => {
+            return Err(Error::Invalid(format!(
+                "an earlier bucket of this name kept {} folders together, and so must this one: \
+                 choose another name",
+                depth_of(id).unwrap_or(0)
+            )));
+        }
         Some(former) if is_still_published(view, &former) => return Ok(Reply::DECLINED),
         Some(former) => Bucket { unpublished_ms: None, ..former },
         None => {
@@ -37,10 +45,14 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
             // A root that loses writes counts from an earlier id again, while the other shards still
             // hold the later buckets' objects. With steps of one, another tenant would be given those.
             let step = 1 + u64::from(crc32c(&[&key.digest()[..], name].concat()));
-            let id = view.count(&LAST_BUCKET_ID)?.saturating_add(step);
-            view.put(LAST_BUCKET_ID, &Counter { value: id });
-            view.put(keys::bucket_name(BucketId(id)), name);
-            Bucket { id: BucketId(id), ..Bucket::default() }
+            let least = view.count(&LAST_BUCKET_ID)?.saturating_add(step);
+            // The last byte takes part in placing stems. It is the name's, so that a trial can be repeated.
+            let number = least.saturating_add(0x100) & !0xff | u64::from(crc32c(name) as u8);
+            let id = new_id(number, together.unwrap_or(DEFAULT_TOGETHER))
+                .ok_or_else(|| Error::Invalid("no id is left for such a bucket".into()))?;
+            view.put(LAST_BUCKET_ID, &Counter { value: number });
+            view.put(keys::bucket_name(id), name);
+            Bucket { id, ..Bucket::default() }
         }
     };
     let refused_ms = view.get::<Counter>(&keys::refusal(name, None))?.map(|it| it.value);
@@ -53,7 +65,13 @@ pub(super) fn create(view: &mut View<'_>, request: &BucketRequest) -> Result<Rep
         let (revision, revoked_urls) = (old.revision.saturating_add(1), old.revoked_urls);
         view.put(Space::Settings.key(name), &BucketSettings { revision, revoked_urls, ..*first });
     }
-    Ok(decide(view, name, key, request.creation(), Outcome::Done))
+    let receipt = Receipt {
+        request: request.creation(),
+        outcome: Outcome::Done.into(),
+        size: record.id.0,
+        ..view.lasting_receipt(key)
+    };
+    Ok(keep(view, name, key, receipt))
 }
 
 /// Whether a front may take a new bucket of this name to be as public as the `former` one was.
@@ -162,7 +180,10 @@ fn decide(
     request: u64,
     outcome: Outcome,
 ) -> Reply {
-    let receipt = Receipt { request, outcome: outcome.into(), ..view.lasting_receipt(key) };
+    keep(view, name, key, Receipt { request, outcome: outcome.into(), ..view.lasting_receipt(key) })
+}
+
+fn keep(view: &mut View<'_>, name: &[u8], key: &WriteKey, receipt: Receipt) -> Reply {
     view.put(Space::BucketReceipt.suffixed(name, &key.digest()), &receipt);
     Reply::Decided(receipt)
 }

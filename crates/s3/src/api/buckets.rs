@@ -27,7 +27,7 @@ pub(super) async fn create_bucket(
     acl.map_or(Ok(()), |it| check_bucket_acl(it.as_str()))?;
     let has_lock = object_lock_enabled_for_bucket == Some(true);
     let create = |key| {
-        let options = BucketOptions { key, feed: false };
+        let options = BucketOptions { key, ..BucketOptions::default() };
         let created = caller.client.create_configured_bucket(&bucket, options, has_lock, []);
         created.map_ok(drop).map_err(to_s3)
     };

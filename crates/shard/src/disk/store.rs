@@ -278,10 +278,7 @@ impl Database for RocksStore {
         };
         let answer = |query: &Query| {
             let values = query.keys.iter().map(&mut value).collect::<Result<_, _>>()?;
-            match query.span.as_ref().filter(|span| span.start < span.end) {
-                Some(span) => Ok(Found { values, ..self.scan(span, options())? }),
-                None => Ok(Found { values, ..Found::default() }),
-            }
+            Ok(Found { values, ..query.rows(|span| self.scan(span, options()))? })
         };
         queries.iter().map(answer).collect()
     }

@@ -36,9 +36,13 @@ impl Unconfirmed {
     pub fn affects(&self, query: &Query, found: &Found) -> bool {
         let keys = self.0.read();
         let is_in_span = query.span.as_ref().is_some_and(|span| {
-            let end = found.next.as_deref().map_or(Excluded(&*span.end), Included);
+            let (next, start) = (found.next.as_deref(), Included(&*span.start));
+            let within = |end| keys.written.range::<[u8], _>((start, end)).map(|(key, _)| key);
             span.start < span.end
-                && keys.written.range::<[u8], _>((Included(&*span.start), end)).next().is_some()
+                && match &query.merge {
+                    Some(merge) => within(Excluded(&*span.end)).any(|key| merge.covers(key, next)),
+                    None => within(next.map_or(Excluded(&*span.end), Included)).next().is_some(),
+                }
         });
         keys.unknown > keys.settled
             || is_in_span

@@ -4779,7 +4779,9 @@ type CreateBucket struct {
 	// Keep its versions for ever, and let them have a retention (O-50).
 	ObjectLock bool `protobuf:"varint,4,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	// Its first documents (O-50).
-	Documents     map[string][]byte `protobuf:"bytes,5,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Documents map[string][]byte `protobuf:"bytes,5,rep,name=documents,proto3" json:"documents,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Keep the records of names that share their first so many folders together (O-50).
+	Together      *uint32 `protobuf:"varint,6,opt,name=together,proto3,oneof" json:"together,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4847,6 +4849,13 @@ func (x *CreateBucket) GetDocuments() map[string][]byte {
 		return x.Documents
 	}
 	return nil
+}
+
+func (x *CreateBucket) GetTogether() uint32 {
+	if x != nil && x.Together != nil {
+		return *x.Together
+	}
+	return 0
 }
 
 // Removes a bucket, if it is empty. The answer is empty.
@@ -4953,7 +4962,9 @@ type BucketInfo struct {
 	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	CreatedMs uint64                 `protobuf:"varint,2,opt,name=created_ms,json=createdMs,proto3" json:"created_ms,omitempty"`
 	// It keeps a feed of its changes.
-	Feed          bool `protobuf:"varint,3,opt,name=feed,proto3" json:"feed,omitempty"`
+	Feed bool `protobuf:"varint,3,opt,name=feed,proto3" json:"feed,omitempty"`
+	// As in CreateBucket. It is 0 for a bucket from before there was a choice.
+	Together      uint32 `protobuf:"varint,4,opt,name=together,proto3" json:"together,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5007,6 +5018,13 @@ func (x *BucketInfo) GetFeed() bool {
 		return x.Feed
 	}
 	return false
+}
+
+func (x *BucketInfo) GetTogether() uint32 {
+	if x != nil {
+		return x.Together
+	}
+	return 0
 }
 
 type BucketPage struct {
@@ -7478,29 +7496,32 @@ const file_object_proto_rawDesc = "" +
 	"\bafter_id\x18\x04 \x01(\fR\aafterId\"}\n" +
 	"\rMultipartPage\x128\n" +
 	"\auploads\x18\x01 \x03(\v2\x1e.keelhaul.object.MultipartInfoR\auploads\x122\n" +
-	"\x04next\x18\x02 \x01(\v2\x1e.keelhaul.object.MultipartInfoR\x04next\"\x98\x02\n" +
+	"\x04next\x18\x02 \x01(\v2\x1e.keelhaul.object.MultipartInfoR\x04next\"\xc6\x02\n" +
 	"\fCreateBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x121\n" +
 	"\x03key\x18\x02 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\x12\x12\n" +
 	"\x04feed\x18\x03 \x01(\bR\x04feed\x12\x1f\n" +
 	"\vobject_lock\x18\x04 \x01(\bR\n" +
 	"objectLock\x12J\n" +
-	"\tdocuments\x18\x05 \x03(\v2,.keelhaul.object.CreateBucket.DocumentsEntryR\tdocuments\x1a<\n" +
+	"\tdocuments\x18\x05 \x03(\v2,.keelhaul.object.CreateBucket.DocumentsEntryR\tdocuments\x12\x1f\n" +
+	"\btogether\x18\x06 \x01(\rH\x00R\btogether\x88\x01\x01\x1a<\n" +
 	"\x0eDocumentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\"Y\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\v\n" +
+	"\t_together\"Y\n" +
 	"\fDeleteBucket\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x121\n" +
 	"\x03key\x18\x02 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\".\n" +
 	"\vListBuckets\x12\x1f\n" +
 	"\vstart_after\x18\x01 \x01(\tR\n" +
-	"startAfter\"S\n" +
+	"startAfter\"o\n" +
 	"\n" +
 	"BucketInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"created_ms\x18\x02 \x01(\x04R\tcreatedMs\x12\x12\n" +
-	"\x04feed\x18\x03 \x01(\bR\x04feed\"W\n" +
+	"\x04feed\x18\x03 \x01(\bR\x04feed\x12\x1a\n" +
+	"\btogether\x18\x04 \x01(\rR\btogether\"W\n" +
 	"\n" +
 	"BucketPage\x125\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1b.keelhaul.object.BucketInfoR\abuckets\x12\x12\n" +
@@ -7959,6 +7980,7 @@ func file_object_proto_init() {
 	file_object_proto_msgTypes[39].OneofWrappers = []any{}
 	file_object_proto_msgTypes[43].OneofWrappers = []any{}
 	file_object_proto_msgTypes[48].OneofWrappers = []any{}
+	file_object_proto_msgTypes[51].OneofWrappers = []any{}
 	file_object_proto_msgTypes[60].OneofWrappers = []any{}
 	file_object_proto_msgTypes[61].OneofWrappers = []any{
 		(*ConfigureBucket_Document_)(nil),

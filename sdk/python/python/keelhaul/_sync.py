@@ -259,9 +259,12 @@ class Client(_core.BaseClient):
         at = (bucket, prefix)
         return Watch(self._pool, at, after, self._pool.changes(at, after, 0).wait())
 
-    def create_bucket(self, bucket: str, *, feed: bool = False) -> None:
-        """Makes a bucket. With `feed`, it records its changes for `watch`."""
-        self._pool.create_bucket(bucket, feed).wait()
+    def create_bucket(self, bucket: str, *, feed: bool = False, together: int | None = None) -> None:
+        """Makes a bucket. With `feed`, it records its changes for `watch`.
+
+        Names that share their first `together` folders, 2 by default, are listed from one shard.
+        """
+        self._pool.create_bucket(bucket, feed, together).wait()
 
     def add_feed(self, bucket: str) -> None:
         """Has a bucket that exists record its changes from now on, for `watch`."""

@@ -33,6 +33,8 @@ pub enum Feature {
     Moves,
     /// The catalog goes back in time, and is recovered.
     Restores,
+    /// Its names are placed by their first folder, where they have one.
+    Stems,
 }
 
 /// Some of them.
@@ -40,7 +42,7 @@ pub type Features = BTreeSet<Feature>;
 
 impl Feature {
     /// Every one.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::S3,
         Self::Versions,
         Self::Locks,
@@ -55,6 +57,7 @@ impl Feature {
         Self::Log,
         Self::Moves,
         Self::Restores,
+        Self::Stems,
     ];
 
     /// Some of `offered`, with those that they depend on.
@@ -66,6 +69,11 @@ impl Feature {
             drawn.extend(drawn.contains(&feature).then_some(needed));
         }
         drawn
+    }
+
+    /// How many folders a bucket with these `features` keeps together.
+    pub fn together(features: &Features) -> u32 {
+        features.contains(&Self::Stems).into()
     }
 
     /// How a run counts that two have met.

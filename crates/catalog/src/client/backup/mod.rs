@@ -138,7 +138,7 @@ async fn each_row(
     let mut next = Some(Vec::new());
     while let Some(from) = next {
         let bounds = Bounds { space, from: &from, until: None, limit: BATCH_ROWS };
-        let mut scan = router.scan(bounds, None, &mut router.retry()).await?;
+        let mut scan = router.scan(bounds, &mut router.retry()).await?;
         for (position, value) in std::mem::take(&mut scan.rows) {
             take(&scan, space.key(&position), value)?;
         }
@@ -156,7 +156,7 @@ async fn copy_versions(
     let (mut count, mut next) = (0, Some(Vec::new()));
     while let Some(from) = next {
         let bounds = Bounds { space: Space::Object, from: &from, until: None, limit: BATCH_ROWS };
-        let (versions, scan) = history.read(router, bounds, None).await?;
+        let (versions, scan) = history.read(router, bounds).await?;
         count += rows.add(writer, versions, |stamp_ms| scan.age(stamp_ms))?;
         next = scan.next;
     }

@@ -303,7 +303,7 @@ impl Part {
             let kept =
                 self.page_until(Space::Kept, Space::Kept.key(&from), end, 4 * BATCH_ROWS).await?;
             let versions =
-                history.join(rows_of(&objects), rows_of(&kept), next_of(&kept).as_deref())?;
+                history.join(rows_of(&objects), rows_of(&kept), next_of(&kept).as_deref(), 0)?;
             progress.add(rows.add(&mut writer.lock(), versions, |it| self.age(&kept, it))?);
             next = next_of(&kept).or_else(|| next_of(&objects));
         }
@@ -341,7 +341,7 @@ impl Part {
         Ok(())
     }
 
-    /// It leaps over the rest of a bucket that is known, so it reads little unless much is lost.
+    /// It leaps over the rest of a known bucket's run, so it reads little unless much is lost.
     async fn orphans(
         &self,
         buckets: &HashSet<BucketId>,
@@ -358,8 +358,7 @@ impl Part {
             let Some(key) = page.next else { break };
             let bucket = keys::owner_at(&key[1..])?.bucket_id;
             next = match buckets.contains(&bucket) {
-                true => keys::successor(&keys::name_prefix(key[1], bucket, &[]))
-                    .map(|it| Space::Object.key(&it)),
+                true => keys::successor(&key[..=keys::NAME_OFFSET]).map(Bytes::from),
                 false => Some(key),
             };
         }

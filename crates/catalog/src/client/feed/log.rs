@@ -62,7 +62,6 @@ pub(super) async fn fetch(
     let query = |range: &Range| {
         let entry = |number| keys::feed_entry(&range.start, bucket.id, number);
         Query {
-            incidental: 0,
             keys: vec![state_key(range, bucket), entry(number.wrapping_sub(1))],
             span: (limit > 0).then(|| Span {
                 start: entry(number),
@@ -70,6 +69,7 @@ pub(super) async fn fetch(
                 limit: Some(limit),
                 max_bytes: Some(max_bytes),
             }),
+            ..Query::default()
         }
     };
     let (range, guard, answer) =

@@ -1,69 +1,58 @@
-//! Lists a bucket's multipart uploads, by merging those of its partitions.
+//! Lists a bucket's multipart uploads, by merging those of its ranges.
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use keelhaul_model::BucketId;
 use keelhaul_model::object::{ListMultiparts, MultipartInfo, MultipartPage};
 
-use crate::client::router::{Bounds, Router};
+use crate::client::names::Names;
+use crate::client::router::Scan;
 use crate::format::keys::{self, Space};
+use crate::format::placement::Runs;
 use crate::format::records::Multipart;
-use crate::{BucketName, Buckets, Result, format};
+use crate::{BucketName, Buckets, Error, Result, format};
 
-/// How many uploads each partition offers for a page.
-const UPLOADS_PER_PARTITION: usize = 16;
-
-/// Positions and values.
-type Rows = Vec<(Bytes, Bytes)>;
+/// How many uploads the ranges together offer for a page, and how many each does at least.
+const UPLOADS: usize = 256;
+const UPLOADS_PER_RANGE: usize = 16;
 
 pub(super) async fn page(
     buckets: Buckets<'_>,
     tenant: &str,
     request: &ListMultiparts,
 ) -> Result<MultipartPage> {
-    let retry = &mut buckets.router.retry();
+    let (router, retry) = (buckets.router, &mut buckets.router.retry());
     let bucket = buckets.resolve(BucketName { tenant, name: &request.bucket }, retry).await?;
-    let router = buckets.router;
-    let partitions = 0..router.maps.routes(retry).await?.partitions;
-    let scans =
-        partitions.map(|partition| partition_uploads(router, partition as u8, bucket.id, request));
-    let scans = try_join_all(scans).await?;
-    merge(&scans, buckets.current_record(&bucket, retry).await?.generation)
-}
-
-/// A partition's next uploads.
-async fn partition_uploads(
-    router: &Router,
-    partition: u8,
-    bucket_id: BucketId,
-    request: &ListMultiparts,
-) -> Result<Rows> {
-    let start = keys::name_prefix(partition, bucket_id, request.prefix.as_bytes());
-    let until = keys::successor(&start);
-    let mut after = keys::name_prefix(partition, bucket_id, request.after_name.as_bytes());
+    let mut after = keys::escaped(request.after_name.as_bytes());
     match &request.after_id[..] {
+        _ if request.after_name.is_empty() => {}
         [] => after.push(1),
         id => after.extend([&[0], id, &[0]].concat()),
     }
-    let from = if request.after_name.is_empty() { start } else { after.max(start) };
-    if until.as_ref().is_some_and(|until| from >= *until) {
-        return Ok(Vec::new());
-    }
-    let (until, limit) = (until.as_deref(), UPLOADS_PER_PARTITION);
-    router.first_rows(Bounds { space: Space::Multipart, from: &from, until, limit }).await
+    let scans = loop {
+        let routes = router.maps.routes(retry).await?;
+        let runs = Runs::under(routes.partitions, bucket.id, &request.prefix);
+        let mut parts = Names::under(&routes, &runs, &request.prefix);
+        parts.iter_mut().for_each(|names| names.skip_to(&after));
+        let limit = (UPLOADS / parts.len()).max(UPLOADS_PER_RANGE);
+        match try_join_all(parts.iter().map(|it| it.read(router, Space::Multipart, limit))).await {
+            Err(Error::Conflict) => retry.pause("a key range has moved").await?,
+            scans => break scans?,
+        }
+    };
+    merge(&scans, buckets.current_record(&bucket, retry).await?.generation)
 }
 
-/// The partitions' uploads in order, as far as every partition has been read.
-fn merge(partitions: &[Rows], generation: u64) -> Result<MultipartPage> {
+/// The ranges' uploads in order, as far as every range has been read.
+fn merge(scans: &[Scan], generation: u64) -> Result<MultipartPage> {
     let order = |info: &MultipartInfo| (info.name.clone(), info.id.clone());
     let parse = |(position, value): &(Bytes, Bytes)| -> Result<_> {
         let record: Multipart = format::decode(value)?;
         Ok((record.is_open(generation), describe(keys::owner_at(position)?.name, record)))
     };
     let (mut uploads, mut frontiers) = (Vec::new(), Vec::new());
-    for rows in partitions {
-        let rows = rows.iter().map(parse).collect::<Result<Vec<_>>>()?;
-        frontiers.extend(rows.get(UPLOADS_PER_PARTITION - 1).map(|(_, info)| info.clone()));
+    for scan in scans {
+        let rows = scan.rows.iter().map(parse).collect::<Result<Vec<_>>>()?;
+        frontiers.extend(scan.next.as_ref().and(rows.last()).map(|(_, info)| info.clone()));
         uploads.extend(rows.into_iter().filter_map(|(is_open, info)| is_open.then_some(info)));
     }
     let next = frontiers.into_iter().min_by_key(order);

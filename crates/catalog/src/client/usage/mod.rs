@@ -23,7 +23,7 @@ impl Catalog {
         let from = keys::just_after(&BucketName { tenant, name: start_after }.tuple());
         let (until, limit) = (keys::successor(&keys::tuple(&[tenant.as_bytes()])), PAGE_BUCKETS);
         let bounds = Bounds { space: Space::Bucket, from: &from, until: until.as_deref(), limit };
-        let scan = router.scan(bounds, None, retry).await?;
+        let scan = router.scan(bounds, retry).await?;
         let (mut names, mut ids) = (Vec::new(), Vec::new());
         for (tuple, record) in &scan.rows {
             names.push(keys::bucket_in(tuple)?.1);

@@ -3,6 +3,7 @@
 mod batcher;
 mod members;
 mod memory;
+mod merge;
 pub mod protocol;
 mod read;
 mod subscriptions;

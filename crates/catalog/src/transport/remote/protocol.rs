@@ -224,6 +224,31 @@ pub struct Query {
     /// change them, so the answer does not wait for [their notes](Proof::Usual).
     #[prost(uint64, tag = "3")]
     pub incidental: u64,
+    /// Only these of the span's keys are wanted, and in this order.
+    #[prost(message, optional, tag = "4")]
+    pub merge: Option<Merge>,
+}
+
+/// Runs of keys, each of a letter, a partition, a middle and a tail, that are to be merged by their tails.
+///
+/// Of the next key that comes with the answer, only the tail means anything.
+#[derive(Clone, PartialEq, Message)]
+pub struct Merge {
+    /// Each of the span's partitions has a run for each.
+    #[prost(fixed64, repeated, tag = "1")]
+    pub middles: Vec<u64>,
+    /// The first tail.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub from: Bytes,
+    /// The first tail beyond them.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub until: Bytes,
+    /// If this is not empty, it ends a folder, of which only the first row is wanted.
+    #[prost(bytes = "bytes", tag = "4")]
+    pub delimiter: Bytes,
+    /// The delimiter is looked for after so many bytes of a tail.
+    #[prost(uint32, tag = "5")]
+    pub prefix_length: u32,
 }
 
 impl Query {

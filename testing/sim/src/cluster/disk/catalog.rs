@@ -4,6 +4,7 @@
 //! flush each time that it is opened. Damage is always noticed, as checksums see to in the real ones.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Mutex};
 
@@ -257,19 +258,19 @@ impl MemoryStore {
 impl Contents {
     fn answer(&self, query: &Query) -> Found {
         let values = query.keys.iter().map(|key| Value { bytes: self.keys.get(key).cloned() });
-        let mut found = Found { values: values.collect(), ..Found::default() };
-        if let Some(Span { start, end, limit, .. }) =
-            query.span.as_ref().filter(|it| it.start < it.end)
-        {
-            let mut rest = self.keys.range::<Bytes, _>(start..end).map(row);
-            let rows =
-                Vec::from_iter(rest.by_ref().take(limit.map_or(ROWS_PER_FILE, |it| it as usize)));
-            found.next = rest.next().map(|row| row.key);
-            if limit.is_some() {
-                found.rows = rows;
-            } else if !rows.is_empty() {
-                found.file = Table { rows, ..Table::default() }.encode_to_vec().into();
-            }
+        let Ok(found) = query.rows(|span| Ok::<_, Infallible>(self.scan(span)));
+        Found { values: values.collect(), ..found }
+    }
+
+    fn scan(&self, Span { start, end, limit, .. }: &Span) -> Found {
+        let mut rest = self.keys.range::<Bytes, _>(start..end).map(row);
+        let rows =
+            Vec::from_iter(rest.by_ref().take(limit.map_or(ROWS_PER_FILE, |it| it as usize)));
+        let mut found = Found { next: rest.next().map(|row| row.key), ..Found::default() };
+        if limit.is_some() {
+            found.rows = rows;
+        } else if !rows.is_empty() {
+            found.file = Table { rows, ..Table::default() }.encode_to_vec().into();
         }
         found
     }

@@ -154,7 +154,8 @@ async fn run_crowds(client: Client) {
 
 pub(super) async fn make_buckets(client: &Client) {
     for bucket in [BUCKET, scripts::BUCKET, feeds::BUCKET] {
-        let options = BucketOptions { feed: bucket == feeds::BUCKET, key: None };
+        let together = crate::kernel::pick(&[Some(0), Some(1), None]);
+        let options = BucketOptions { feed: bucket == feeds::BUCKET, together, key: None };
         let made = client.create_bucket_with(bucket, options).await;
         require!(made.is_ok(), Check::Recovery, "a new cluster makes no bucket: {made:?}");
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use keelhaul_catalog::{BucketName, Catalog, Options};
+use keelhaul_catalog::{BucketName, Catalog, NewBucket, Options};
 use keelhaul_model::cluster::{ClusterMap, Topology};
 use keelhaul_model::object::Usage;
 use keelhaul_sim::model::{Answer, Bucket, Call, During, Feature, Features, Name, Op};
@@ -30,7 +30,7 @@ use super::verdict::{Check, count, counted, end, require};
 use crate::kernel;
 
 /// Those that the rules have a part in. A quota is a full shard here.
-pub(crate) const FEATURES: [Feature; 9] = [
+pub(crate) const FEATURES: [Feature; 10] = [
     Feature::Versions,
     Feature::Locks,
     Feature::Undo,
@@ -40,6 +40,7 @@ pub(crate) const FEATURES: [Feature; 9] = [
     Feature::Expiry,
     Feature::Quotas,
     Feature::Moves,
+    Feature::Stems,
 ];
 
 const BUCKET: BucketName<'static> = BucketName { tenant: TENANT, name: "mixed" };
@@ -54,6 +55,7 @@ struct Life<'a> {
     shards: &'a Arc<Shards>,
     gateway: Gateway,
     bucket: RefCell<Bucket>,
+    together: u32,
 }
 
 pub(super) async fn play() {
@@ -67,13 +69,16 @@ pub(super) async fn play() {
     // As a gateway does, or its claims would stay behind the audit's fence.
     let _maps = catalog.watch_map().await;
     let lives = async {
+        // A bucket that is made again keeps the placement of the first.
+        let mut first = None;
         for life in 0..LIVES {
             let drawn = Feature::draw(&FEATURES, &mut rng);
-            tracing::info!("LIFE {life} with {drawn:?}");
+            let together = *first.get_or_insert(Feature::together(&drawn));
+            tracing::info!("LIFE {life} with {drawn:?}, and {together} folders together");
             features.replace(drawn.clone());
             let bucket = Bucket::new(drawn, UPLOAD_TIME, rng.u64(..)).into();
             let gateway = Gateway::new(catalog.clone(), storage.clone(), life);
-            Life { shards: &shards, gateway, bucket }.live(life).await;
+            Life { shards: &shards, gateway, bucket, together }.live(life).await;
         }
         let deadline = Instant::now() + PATIENCE;
         while let left @ 1.. = storage.count() {
@@ -91,7 +96,9 @@ impl Life<'_> {
     async fn live(&self, life: u64) {
         let (catalog, names) = (&self.gateway.catalog, NAMES.map(|it| (it, RefCell::default())));
         let (create, delete) = (key(format!("create {life}")), key(format!("delete {life}")));
-        persist("a creation", async || catalog.buckets().create(BUCKET, create).await).await;
+        let new = || NewBucket { together: Some(self.together), ..NewBucket::default() };
+        persist("a creation", async || catalog.buckets().create_with(BUCKET, create, new()).await)
+            .await;
         self.shards.release_held();
         self.shards.set_faults(kernel::pick(&[0.0, 0.02, 0.1, 0.2]));
         let settings = self.bucket.borrow_mut().first_settings();
@@ -150,7 +157,12 @@ impl Life<'_> {
         if let Err(wrong) = model.judge(&mut self.bucket.borrow_mut(), (call, &answer), during) {
             end(Some((Check::Model, format!("{name}: {wrong}"))));
         }
-        let met = [(Feature::Moves, counted(chores::MOVED) > moves), (Feature::Quotas, was_full)];
+        let has_stem = self.together > 0 && name.contains('/');
+        let met = [
+            (Feature::Moves, counted(chores::MOVED) > moves),
+            (Feature::Quotas, was_full),
+            (Feature::Stems, has_stem),
+        ];
         met.into_iter().filter(|it| it.1).for_each(|it| model.meet(it.0));
         model.take_events().into_iter().for_each(count);
         answer

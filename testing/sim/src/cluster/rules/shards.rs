@@ -1,12 +1,14 @@
 //! Shards that are maps in memory, behind a network that does its worst with their commands.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_catalog::evaluate::{Clock, Context, Effect, Keys, evaluate};
+use keelhaul_catalog::transport::remote::protocol::{Found, Row, Span};
 use keelhaul_catalog::transport::{
     Answer, AttemptContext, Fault, MemberStatus, Query, ShardClient, ShardSet, Subscription, Work,
 };
@@ -132,18 +134,28 @@ impl ShardSet for Network {
 }
 
 impl Shard {
-    fn answer(&self, Query { keys, span, .. }: Query) -> Answer {
+    fn answer(&self, query: Query) -> Answer {
         let Rows(rows) = &self.0.0.lock().rows[self.1];
-        let values = keys.iter().map(|key| rows.get(key).cloned()).collect();
+        let values = query.keys.iter().map(|key| rows.get(key).cloned()).collect();
         let mut answer =
             Answer { values, clock: clock(self.1), is_confirmed: true, ..Answer::default() };
-        let Some(span) = span.filter(|it| it.start < it.end) else { return answer };
-        let mut found = rows.range(span.start..span.end).map(|it| (it.0.clone(), it.1.clone()));
-        // A real shard cuts a page short only after many bytes.
-        let most = span.limit.map_or(kernel::pick(&PAGE_ROWS), |it| it as usize);
-        answer.rows = found.by_ref().take(most).collect();
-        answer.next = found.next().map(|it| it.0);
-        if span.limit.is_none() && !answer.rows.is_empty() {
+        let scan = |span: &Span| {
+            let mut rest = rows.range::<Bytes, _>(&span.start..&span.end);
+            // A real shard cuts a page short only after many bytes.
+            let most = span.limit.map_or(kernel::pick(&PAGE_ROWS), |it| it as usize);
+            let row =
+                |(key, value): (&Bytes, &Bytes)| Row { key: key.clone(), value: value.clone() };
+            let rows = rest.by_ref().take(most).map(row).collect();
+            Ok::<_, Infallible>(Found {
+                rows,
+                next: rest.next().map(|it| it.0.clone()),
+                ..Found::default()
+            })
+        };
+        let Ok(Found { rows, next, .. }) = query.rows(scan);
+        (answer.rows, answer.next) =
+            (rows.into_iter().map(|it| (it.key, it.value)).collect(), next);
+        if query.span.is_some_and(|it| it.limit.is_none()) && !answer.rows.is_empty() {
             let writes =
                 answer.rows.drain(..).map(|(key, value)| Entry { key, value: Some(value) });
             answer.file = encode(&Changes { writes: writes.collect() });

@@ -14,7 +14,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use keelhaul_client::{Client, Config, ErrorKind, Quota};
+use keelhaul_client::{BucketOptions, Client, Config, ErrorKind, Quota};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{QuotaRule, Revocation};
 use keelhaul_node::Role;
@@ -87,8 +87,10 @@ impl<'a> Mixed<'a> {
     pub(crate) async fn begin(world: &'a World, operator: &'a Operator<'a>) -> Self {
         let (plan, client) = (&world.plan, operator.client());
         let prepare = async {
-            for bucket in [BUCKET, MIRRORED, LOGS] {
-                client.create_bucket(bucket).await?;
+            let own = Some(Feature::together(&plan.features));
+            for (bucket, together) in [(BUCKET, own), (MIRRORED, None), (LOGS, None)] {
+                let options = BucketOptions { together, ..BucketOptions::default() };
+                client.create_bucket_with(bucket, options).await?;
             }
             let original = Body::plain(Content::original().piece());
             client.put(scripts::BUCKET, ORIGINAL, original, Default::default()).await
@@ -201,7 +203,12 @@ impl<'a> Mixed<'a> {
         {
             self.logged.borrow_mut().push((name, *id, starts));
         }
-        let met = [(Feature::Moves, counted(MOVING) > moves), (Feature::Quotas, was_squeezed)];
+        let has_stem = self.has(Feature::Stems) && name.contains('/');
+        let met = [
+            (Feature::Moves, counted(MOVING) > moves),
+            (Feature::Quotas, was_squeezed),
+            (Feature::Stems, has_stem),
+        ];
         met.into_iter().filter(|it| it.1).for_each(|it| model.meet(it.0));
         model.take_events().into_iter().for_each(count);
         answer

@@ -1,0 +1,33 @@
+# A name's first folders choose its shard
+
+A new bucket places each name by its *stem*, its first two folders or as many as `mb --together` says. A list within a stem needs one
+shard. A stem lies in four *lanes*, so it can be split among four shards even if its names count upwards.
+
+**Status:** in force. [The design](../docs/design/placement.md#records) describes it.
+
+## The problem
+
+Names were hashed into 16 partitions, or as many as the cluster had shards at its birth.
+
+- Every list read every partition. Ten names cost 1.2, 2.5, 5.5 and 19 ms of CPU at 1, 4, 16 and 64 shards, and with one shard down nothing could be listed.
+- Later splits went by name. With names that count upwards, a cluster that had grown from 16 shards to 32 wrote to only 16.
+
+## The options
+
+| Placement | For | Against |
+|---|---|---|
+| A hash of the parent folder | One shard lists any folder | It needs records of folders, so a first put and a last delete span two shards. A recursive list is a walk. |
+| Ordered ranges that split by themselves | Any prefix is cheap, with no setting | Ascending names all go to one shard. It needs merges, which touch feeds, clocks, indexes and salvage. Every stored key moves. |
+| A hash of the stem picks one partition | A trial of 63 lines listed 26 times faster at 64 shards | A busy stem of ascending names has one shard for good. That is no safe default. |
+| The same over all 256 partitions | New buckets could use added shards | An older cluster's last range owns partitions 16 to 255, so it would take 94% of every new bucket until those were dealt out. |
+| **Lanes inside the partitions that there are** | Every range that exists gets its share at once, and splits by size fall between lanes by themselves | A list above the stems seeks in 256 runs, where it had 16. |
+
+A stem could have sixteen lanes, and so sixteen shards. But at 64 shards, each of which has four lanes, it would then need four for every list.
+
+The depth is four bits of the bucket's id, and the lane takes four more in a position. So no stored key changes, and the rules, moves, collection, backups
+and recovery needed no change. The price is that a bucket which is made again, and so [keeps its id](bucket-ids.md), keeps its depth.
+
+With 256 runs, a request for each was out of the question. So a shard now merges a range's runs itself, and leaps over folders. That helps older buckets too.
+It opens an iterator for each run. One iterator for all would be cheaper, but a seek in an empty run would wade through the next bucket's deleted keys.
+
+**Topic:** The catalog. A folder is listed by one shard, and a busy one can still be split.
