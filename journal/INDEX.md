@@ -237,6 +237,7 @@
 - [A shard grows from three members to five by changing over at once](growing-a-shard.md). From three members to five with no stop.
 - [Each commit counts its bucket's usage, and indexes by time what a rule covers](index-by-time.md). Expiry would have rested for 53 days.
 - [Every wait is counted by the shard's own clock](logical-clock.md). Wrong wall clocks could have a delete applied twice.
+- [The cluster map is kept in pages, and followed by its changes](map-in-pages.md). A change of the map costs what it changes.
 - [A key range moves as files and a log of changes](moves-by-files.md). Copying row by row would have taken hours.
 - [A caller names the shard that it wants when it connects](naming-the-shard.md). An address can pass to another shard.
 - [A commit is resent by one loop](one-commit-loop.md). Four nested loops hid which state outlived which retry.
@@ -253,6 +254,7 @@
 - [Gateways skip the refused dates that are still to come](skipping-dates.md). After clocks had been ahead, writes were refused when that time really came.
 - [A catalog leader that is slow hands over to a faster member](slow-leader.md). Raft replaces only a leader that is silent.
 - [Followers keep connections to the witnesses](standby-connections.md). A new leader's longest step was its handshakes.
+- [A name's first folders choose its shard](stems.md). A folder is listed by one shard, and a busy one can still be split.
 - [Followers suspect a leader early, by what they have measured](suspecting-a-leader.md). A short Raft timeout would also have applied to syncs.
 
 ### The servers' code

@@ -44,6 +44,16 @@ const TYPED_FIELDS: &[(&str, &[&str])] = &[
     ),
 ];
 
+/// The repeated fields that are a `Paged` in Rust, by their items' type.
+const PAGED_FIELDS: &[(&str, &str)] = &[
+    ("StorageNode", "Topology.storage_nodes"),
+    ("Group", "Topology.groups"),
+    ("Revocation", "StoredPolicy.revocations"),
+    ("TenantLimits", "StoredPolicy.tenant_limits"),
+    ("QuotaRule", "StoredPolicy.quotas"),
+    ("ExpiryRule", "StoredPolicy.expiry_rules"),
+];
+
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     println!("cargo::rerun-if-changed=proto");
     let names = ["object.proto", "chunk.proto", "cluster.proto", "note.proto"];
@@ -63,18 +73,25 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 
     // prost-build lets only a message stand for a type of ours, so each type is declared as one.
     let mut types = FileDescriptorProto { package: Some("id".into()), ..Default::default() };
-    for (name, paths) in TYPED_FIELDS {
-        let (label, rust_type) = match name.strip_suffix('s') {
-            Some(element) => (Label::Repeated, format!("Vec<crate::{element}>")),
-            None => (Label::Optional, format!("crate::{name}")),
-        };
+    let typed = TYPED_FIELDS.iter().map(|&(name, paths)| match name.strip_suffix('s') {
+        Some(element) => {
+            (name, paths, Label::Repeated, Type::Uint64, format!("Vec<crate::{element}>"))
+        }
+        None => (name, paths, Label::Optional, Type::Uint64, format!("crate::{name}")),
+    });
+    // A message that has a float gets neither `Eq` nor `Hash`.
+    let paged = PAGED_FIELDS.iter().map(|(name, path)| {
+        let rust_type = format!("crate::Paged<crate::cluster::{name}>");
+        (*name, std::slice::from_ref(path), Label::Repeated, Type::Float, rust_type)
+    });
+    for (name, paths, label, stand_in, rust_type) in typed.chain(paged) {
         config.extern_path(format!(".id.{name}"), rust_type);
         let mut value = FieldDescriptorProto::default();
         value.set_label(label);
-        value.set_type(Type::Uint64);
-        let name = Some((*name).to_owned());
+        value.set_type(stand_in);
+        let name = Some(name.to_owned());
         let message = DescriptorProto { name, field: vec![value], ..Default::default() };
-        for path in *paths {
+        for path in paths {
             let field = find(&mut files.file, path).ok_or(format!("there is no field {path}"))?;
             field.set_label(Label::Required);
             field.set_type(Type::Message);

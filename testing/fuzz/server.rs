@@ -27,8 +27,8 @@ pub(crate) async fn start() -> Config {
     let (name, address) = (storage.name.clone(), storage.listen.to_string());
     let map = ClusterMap::from(Topology {
         cluster_id: "c".into(),
-        storage_nodes: vec![StorageNode { name, address, ..StorageNode::default() }],
-        groups: vec![Group { epoch: Epoch(1), members: vec![NodeId(0)], ..Group::default() }],
+        storage_nodes: [StorageNode { name, address, ..StorageNode::default() }].into(),
+        groups: [Group { epoch: Epoch(1), members: vec![NodeId(0)], ..Group::default() }].into(),
         write_quorum: 1,
         ..Topology::default()
     });

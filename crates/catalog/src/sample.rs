@@ -89,7 +89,7 @@ impl Sample {
     /// root, the map and the bucket.
     pub fn base_rows(&self) -> Vec<(Bytes, Bytes)> {
         let bucket = Bucket { id: BUCKET_ID, created_ms: MADE_MS, ..Bucket::default() };
-        let mut entries = Vec::from(map::entries(&self.map));
+        let mut entries = map::entries(&self.map);
         entries.push(Entry::new(Space::Bucket.key(&self.bucket), Some(&bucket)));
         entries.push(Entry::new(LAST_BUCKET_ID, Some(&Counter { value: BUCKET_ID.0 })));
         let usage = self.objects.map(|objects| Usage { objects, ..Usage::default() });

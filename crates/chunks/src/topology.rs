@@ -3,17 +3,18 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use keelhaul_model::Paged;
 use keelhaul_model::chunk::{Chunk, Scheme};
-use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
 use keelhaul_model::column::Column;
 use keelhaul_model::{Error, ErrorKind, GroupId, NameHash, NodeId};
 use keelhaul_mux::Health;
 use keelhaul_queue::RequestContext;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use crate::link::Linker;
-use crate::lottery::Lottery;
+use crate::lottery::{Lottery, Scales};
 use crate::node::{Node, Preference};
 
 /// The most groups that are looked at for one chunk. With half of them unhealthy, all of these
@@ -28,7 +29,8 @@ const HOME_SLACK: u32 = 4;
 
 pub(crate) struct Topology {
     pub(crate) map: Arc<ClusterMap>,
-    nodes: FxHashMap<NodeId, Arc<Node>>,
+    nodes: Arc<FxHashMap<NodeId, Arc<Node>>>,
+    domains: Arc<Domains>,
     /// The groups on solid-state disks, if the cluster keeps those for small objects.
     small: Lottery,
     /// The other groups of copies.
@@ -37,38 +39,85 @@ pub(crate) struct Topology {
     coded: Lottery,
 }
 
+/// A number for each node's failure domain.
+struct Domains(FxHashMap<NodeId, usize>);
+
+impl Domains {
+    fn of(map: &ClusterMap) -> Self {
+        let mut numbers = FxHashMap::default();
+        let nodes = map.storage_nodes.iter().enumerate();
+        Self(nodes.map(|(at, it)| (it.id, *numbers.entry(&it.domain).or_insert(at))).collect())
+    }
+
+    /// Which of a topology's three lotteries `group` is in, if any.
+    fn pool_of(&self, group: &Group, map: &ClusterMap) -> Option<usize> {
+        if group.for_small_chunks {
+            return Some(0);
+        } else if group.scheme == Scheme::Copies as i32 {
+            return Some(1);
+        }
+        let mut apart = Vec::from_iter(group.members.iter().filter_map(|it| self.0.get(it)));
+        apart.sort_unstable();
+        apart.dedup();
+        let is_spread =
+            apart.len() == group.scheme().pieces() && apart.len() == group.members.len();
+        (group.scheme == map.scheme && is_spread).then_some(2)
+    }
+}
+
 impl Topology {
-    /// Nodes that were in `former` keep their links and their records.
+    /// Nodes that were in `former` keep their links and their records. Most changes of the map only move groups
+    /// or mark nodes, and then only what has changed is looked at.
     pub(crate) fn new(map: Arc<ClusterMap>, former: Option<&Self>, linker: &Arc<Linker>) -> Self {
-        let mut nodes = FxHashMap::default();
-        for entry in &map.storage_nodes {
-            let node = former
-                .and_then(|former| former.nodes.get(&entry.id))
-                .filter(|node| node.address == entry.address)
-                .map_or_else(|| Arc::new(Node::new(entry, linker)), Arc::clone);
-            node.reported_down.store(entry.down, Relaxed);
-            node.reported_stalled.store(entry.stalled, Relaxed);
-            nodes.insert(entry.id, node);
-        }
-        let domains: FxHashMap<_, _> =
-            map.storage_nodes.iter().map(|it| (it.id, &it.domain)).collect();
-        let is_spread = |group: &Group| {
-            let apart: FxHashSet<_> =
-                group.members.iter().filter_map(|it| domains.get(it)).collect();
-            apart.len() == group.scheme().pieces() && apart.len() == group.members.len()
-        };
-        let (mut small, mut copied, mut coded) = (Vec::new(), Vec::new(), Vec::new());
-        for (id, group) in map.groups_by_id() {
-            if group.for_small_chunks {
-                small.push(id);
-            } else if group.scheme == Scheme::Copies as i32 {
-                copied.push(id);
-            } else if group.scheme == map.scheme && is_spread(group) {
-                coded.push(id);
+        let alike = former.filter(|it| it.has_the_nodes_of(&map));
+        let (nodes, domains) = match alike {
+            Some(it) => (it.nodes.clone(), it.domains.clone()),
+            None => {
+                let node = |entry: &StorageNode| {
+                    let known = former.and_then(|former| former.nodes.get(&entry.id));
+                    let known = known.filter(|node| node.address == entry.address).cloned();
+                    (entry.id, known.unwrap_or_else(|| Arc::new(Node::new(entry, linker))))
+                };
+                (
+                    Arc::new(map.storage_nodes.iter().map(node).collect()),
+                    Arc::new(Domains::of(&map)),
+                )
             }
+        };
+        let none = Paged::default();
+        for (_, entry) in map.storage_nodes.changed(alike.map_or(&none, |it| &it.map.storage_nodes))
+        {
+            nodes[&entry.id].reported_down.store(entry.down, Relaxed);
+            nodes[&entry.id].reported_stalled.store(entry.stalled, Relaxed);
         }
-        let [small, copied, coded] = [small, copied, coded].map(|it| Lottery::new(&map, it));
-        Self { map, nodes, small, copied, coded }
+        let pools = match alike.filter(|it| it.has_the_pools_of(&map)) {
+            Some(it) => [&it.small, &it.copied, &it.coded].map(|it| it.all().clone()),
+            None => {
+                let mut pools = [(); 3].map(|()| Vec::new());
+                for (id, group) in map.groups_by_id() {
+                    domains.pool_of(group, &map).into_iter().for_each(|at| pools[at].push(id));
+                }
+                pools.map(Arc::from)
+            }
+        };
+        let scales = Scales::new(&map);
+        let [small, copied, coded] = pools.map(|it| Lottery::on(scales.clone(), it));
+        Self { map, nodes, domains, small, copied, coded }
+    }
+
+    fn has_the_nodes_of(&self, map: &ClusterMap) -> bool {
+        let (old, new) = (&self.map.storage_nodes, &map.storage_nodes);
+        let is_in_place = |(at, it): (usize, &StorageNode)| {
+            (it.id, &it.address, &it.domain) == (old[at].id, &old[at].address, &old[at].domain)
+        };
+        old.len() == new.len() && new.changed(old).all(is_in_place)
+    }
+
+    /// It must have the nodes of `map`.
+    fn has_the_pools_of(&self, map: &ClusterMap) -> bool {
+        let (old, pool) = (&self.map.groups, |group| self.domains.pool_of(group, map));
+        (old.len(), self.map.scheme) == (map.groups.len(), map.scheme)
+            && map.groups.changed(old).all(|(at, group)| pool(group) == pool(&old[at]))
     }
 
     pub(crate) fn node(&self, id: NodeId) -> Result<Arc<Node>, Error> {
@@ -173,7 +222,7 @@ impl Topology {
         let members = self.group(group).map_or(&[][..], |group| &group.members);
         let with_room = || self.nodes(members).filter(|node| !node.is_full()).count();
         let is_room_elsewhere = || {
-            let mut open = self.copied.open().iter().map(|id| &self.map.groups[id.index()]);
+            let mut open = self.copied.open().map(|id| &self.map.groups[id.index()]);
             open.any(|group| !self.nodes(&group.members).any(|node| node.is_full()))
         };
         if error.kind == ErrorKind::StorageFull

@@ -221,7 +221,7 @@ impl Access {
     /// Follows the map and the key files, and acts on them. Never returns.
     pub(crate) async fn enforce(
         &self,
-        mut maps: watch::Receiver<Arc<ClusterMap>>,
+        maps: watch::Receiver<Arc<ClusterMap>>,
         keys: Vec<ConfigPath>,
         budget: &Budget,
     ) {
@@ -232,12 +232,16 @@ impl Access {
         };
         let keys = reload::follow("token keys", in_force, move || Verifier::load(&keys), apply);
         let patrol = async {
-            maps.mark_changed();
+            let mut adopted = None::<Arc<ClusterMap>>;
             loop {
-                if maps.has_changed().unwrap_or(false) {
-                    let map = maps.borrow_and_update().clone();
+                let map = maps.borrow().clone();
+                let (new, old) = (&map.policy, adopted.as_ref().map(|it| &it.policy));
+                if old.is_none_or(|it| {
+                    it.revocations != new.revocations || it.tenant_limits != new.tenant_limits
+                }) {
                     self.adopt(&map, budget);
                 }
+                adopted = Some(map);
                 self.patrol();
                 sleep(2 * CHECK_EVERY).await;
             }
@@ -293,9 +297,9 @@ pub(crate) fn unauthenticated(why: Rejected) -> Error {
 }
 
 impl Targets {
-    fn of(entries: &[Revocation]) -> Self {
+    fn of<'a>(entries: impl IntoIterator<Item = &'a Revocation>) -> Self {
         let mut targets = Self::default();
-        entries.iter().for_each(|entry| targets.add(entry));
+        entries.into_iter().for_each(|entry| targets.add(entry));
         targets
     }
 

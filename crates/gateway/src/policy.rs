@@ -126,10 +126,10 @@ pub(crate) fn bytes_of<'a, T: Message + 'a>(entries: impl IntoIterator<Item = &'
 
 fn policy_of(map: &ClusterMap) -> Policy {
     Policy {
-        revocations: map.policy.revocations.clone(),
-        tenant_limits: map.policy.tenant_limits.clone(),
-        quotas: map.policy.quotas.clone(),
-        expiry_rules: map.policy.expiry_rules.clone(),
+        revocations: map.policy.revocations.to_vec(),
+        tenant_limits: map.policy.tenant_limits.to_vec(),
+        quotas: map.policy.quotas.to_vec(),
+        expiry_rules: map.policy.expiry_rules.to_vec(),
         maintenance: map.policy.maintenance.clone(),
         resumption: None,
         revision: map.policy.revision,

@@ -136,7 +136,7 @@ mod tests {
     fn map_of(scheme: Scheme) -> ClusterMap {
         let mut map = first_map("c", &roster(12, 12)).unwrap();
         let members = (1..).map(NodeId).take(scheme.pieces().max(3)).collect();
-        map.groups = vec![Group { scheme: scheme.into(), members, ..Group::default() }];
+        map.groups = [Group { scheme: scheme.into(), members, ..Group::default() }].into();
         map
     }
 

@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keelhaul_model::NodeId;
 use keelhaul_model::chunk::Status;
 use keelhaul_model::cluster::{ClusterMap, Site, StorageNode, Topology};
+use keelhaul_model::{NodeId, Paged};
 use tokio::sync::watch;
 
 use crate::storage_admin::StorageAdmin;
@@ -30,7 +30,7 @@ pub(crate) async fn arrivals(
     survey: &Survey,
 ) -> BTreeMap<NodeId, (Site, Arrival)> {
     let moving = || survey.map.storage_nodes.iter().filter(|node| node.next_site.is_some());
-    let mut storage_nodes = Vec::from_iter(moving().cloned());
+    let mut storage_nodes = Paged::from_iter(moving().cloned());
     if storage_nodes.is_empty() {
         return BTreeMap::new();
     }

@@ -368,7 +368,7 @@ mod tests {
     #[test]
     fn p1_h_a_group_is_settled_only_if_its_members_alone_hold_it_and_agree() {
         let mut map = first_map("c", &roster(4, 4)).unwrap();
-        map.groups = vec![Group { members: [1, 2, 3].map(NodeId).into(), ..Group::default() }];
+        map.groups = [Group { members: [1, 2, 3].map(NodeId).into(), ..Group::default() }].into();
         let map = Arc::new(map);
         for states in 0..5u32.pow(4) {
             let status = |node: u32| {
@@ -442,13 +442,14 @@ mod tests {
         let (members, width) = ((1..).map(NodeId), (scheme.data() + scheme.parity()).max(3));
         let leavers = BTreeMap::from_iter(members.clone().skip(width).zip(leavers.chars()));
         let positions = (0..).take(if scheme == Scheme::Copies { 0 } else { leavers.len() });
-        map.groups = vec![Group {
+        map.groups = [Group {
             scheme: scheme.into(),
             members: members.take(width).collect(),
             leavers: leavers.keys().copied().collect(),
             leaver_positions: positions.collect(),
             ..Group::default()
-        }];
+        }]
+        .into();
         let mut statuses = BTreeMap::new();
         for node in &mut map.storage_nodes {
             let state = leavers.get(&node.id).copied().unwrap_or('h');

@@ -39,6 +39,7 @@ pub mod encoding {
         };
         use prost::{DecodeError, Message};
 
+        use crate::Paged;
         use crate::proto::Number;
 
         type Merged = Result<(), DecodeError>;
@@ -60,7 +61,7 @@ pub mod encoding {
             field.take(wire_type, buf, context)
         }
 
-        /// `Kind` only keeps the three implementations from overlapping. It is always inferred.
+        /// `Kind` only keeps the implementations from overlapping. It is always inferred.
         pub trait Field<Kind> {
             fn put(&self, tag: u32, buf: &mut impl BufMut);
             fn size(&self, tag: u32) -> usize;
@@ -70,6 +71,7 @@ pub mod encoding {
         pub enum Nested {}
         pub enum Scalar {}
         pub enum Packed {}
+        pub enum Repeated {}
 
         impl<M: Message> Field<Nested> for M {
             fn put(&self, tag: u32, buf: &mut impl BufMut) {
@@ -129,6 +131,21 @@ pub mod encoding {
                 uint64::merge_repeated(wire, &mut values, buf, cx)?;
                 self.extend(values.into_iter().map(N::from_varint));
                 Ok(())
+            }
+        }
+
+        impl<M: Message + Default + Clone> Field<Repeated> for Paged<M> {
+            fn put(&self, tag: u32, buf: &mut impl BufMut) {
+                self.iter().for_each(|item| message::encode(tag, item, buf));
+            }
+
+            fn size(&self, tag: u32) -> usize {
+                self.pages().map(|page| encoded_len_repeated(tag, page)).sum()
+            }
+
+            fn take(&mut self, wire: WireType, buf: &mut impl Buf, cx: DecodeContext) -> Merged {
+                let mut item = M::default();
+                message::merge(wire, &mut item, buf, cx).map(|()| self.push(item))
             }
         }
 

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use keelhaul_model::Epoch;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, Shard};
-use prost::Message;
 
 use super::delta::Delta;
-use super::{Head, Maps, delta_key, witnesses};
+use super::rows::{Head, entries};
+use super::{Maps, delta_key, witnesses};
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::Guard;
-use crate::format::keys::{DRAFT_MAP, MAP, MAP_EPOCH, RESTORING};
+use crate::format::keys::{DRAFT_MAP, MAP_EPOCH, RESTORING};
 use crate::map::routes::Range;
 use crate::{Error, Result, format};
 
@@ -59,31 +59,38 @@ async fn create_guard(maps: &Maps, range: &Range) -> Result<()> {
 }
 
 pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<ClusterMap>> {
-    let base = head(&next);
+    let base = (next.epoch.0, next.stamp);
     (next.epoch, next.stamp) = (next.epoch.next(), rand::random());
     maps.plan(&next)?;
     let (root, retry) = (&maps.home(), &mut maps.retry());
     loop {
-        let stored = root.get::<ClusterMap>(MAP, retry).await?;
-        if stored.as_ref() == Some(&next) {
+        let head = root.get::<Head>(MAP_EPOCH, retry).await?;
+        if head.as_ref().is_some_and(|it| it.is_of(&next)) {
             break;
         }
-        let is_behind = stored.as_ref().is_none_or(|stored| stored.epoch.0 < base.epoch);
-        if is_behind && !maps.options.takes_older_maps {
+        if head.as_ref().is_none_or(|it| it.epoch < base.0) && !maps.options.takes_older_maps {
             let reason = "the root shard has lost the cluster map that this node has: restart it";
             return Err(retry.failure(Error::Unavailable(reason.into())));
         }
-        let Some(stored) = stored.filter(|stored| head(stored) == base) else {
+        let Some(head) = head.filter(|it| (it.epoch, it.stamp) == base) else {
             return Err(retry.failure(Error::Conflict));
         };
-        if stored.partitions != next.partitions {
+        let mut stored = maps.known();
+        if !head.is_of(&stored) {
+            stored = Arc::new(maps.read_whole(head.clone(), retry).await?);
+        }
+        if !head.is_of(&stored) {
+            continue;
+        } else if stored.partitions != next.partitions {
             return Err(Error::Invalid("the number of partitions cannot change".into()));
         }
-        let delta = Delta::between(&stored.encode_to_vec(), &next.encode_to_vec());
-        let mut writes = Vec::from(entries(&next));
+        let delta = Delta::between(&stored, &next);
+        let mut writes = head.writes(&stored, &next);
         writes.push(Entry::new(delta_key(next.epoch), Some(&delta)));
-        let checks = vec![Entry::new(MAP_EPOCH, Some(&base))];
+        let checks = vec![Entry::new(MAP_EPOCH, Some(&head))];
         if root.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
+            // The same map, but one that shares the pages which its editor copied and left as they were.
+            next = delta.apply(&stored).unwrap_or(next);
             break;
         }
     }
@@ -92,18 +99,9 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
     Ok(next)
 }
 
-/// The records that put `map` in force.
-pub(crate) fn entries(map: &ClusterMap) -> [Entry; 2] {
-    [Entry::new(MAP, Some(map)), Entry::new(MAP_EPOCH, Some(&head(map)))]
-}
-
-fn head(map: &ClusterMap) -> Head {
-    Head { epoch: map.epoch.0, stamp: map.stamp }
-}
-
 /// Gives each shard one range of whole partitions.
 pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
-    map.epoch = Epoch(1);
+    (map.epoch, map.stamp) = (Epoch(1), rand::random());
     if map.shards.is_empty() {
         map.shards.push(Shard::default());
     }

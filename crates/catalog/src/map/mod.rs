@@ -5,7 +5,9 @@
 
 pub(crate) mod delta;
 mod edit;
+mod lists;
 pub(crate) mod routes;
+pub(crate) mod rows;
 pub(crate) mod witnesses;
 
 use std::sync::atomic::AtomicU64;
@@ -14,15 +16,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::cluster::{ClusterMap, RangeMove};
 use keelhaul_model::{Epoch, ShardId};
 use parking_lot::RwLock;
-use prost::Message;
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::Instant;
 
 use self::delta::Delta;
-pub(crate) use self::edit::{complete, create, entries, update};
+pub(crate) use self::edit::{complete, create, update};
+use self::rows::Head;
+pub(crate) use self::rows::entries;
 use crate::format::keys::{MAP, MAP_EPOCH, Space};
 use crate::map::routes::{Range, Routes};
 use crate::shard::Shard;
@@ -61,15 +64,6 @@ impl Default for Options {
 /// How many of its clients' calls a process keeps waiting for shards that are down. They go on as soon as
 /// there is a leader, and the rest after their clients' next pause.
 const WAITING_CALLS: usize = 8;
-
-/// What says which map is in force.
-#[derive(Clone, Copy, PartialEq, Message)]
-struct Head {
-    #[prost(uint64, tag = "1")]
-    epoch: u64,
-    #[prost(fixed64, tag = "2")]
-    stamp: u64,
-}
 
 /// The latest map that this process has seen, and the shards that it names.
 pub(crate) struct Maps {
@@ -182,8 +176,8 @@ impl Maps {
     /// Makes sure that the latest map is no older than the one in force now.
     pub(crate) async fn load(&self, retry: &mut Retry) -> Result<()> {
         let earlier = self.known();
-        let Head { epoch, stamp } = self.read(MAP_EPOCH, retry).await?;
-        let epoch = Epoch(epoch);
+        let head = self.head(retry).await?;
+        let (epoch, stamp) = (Epoch(head.epoch), head.stamp);
         let _fetching = self.fetching.lock().await;
         let known = self.known();
         // A map that was adopted during the read is rightly later than what was read.
@@ -191,17 +185,18 @@ impl Maps {
         if known.epoch < epoch || is_lost {
             let map = match self.catch_up(&known, epoch, retry).await {
                 Some(map) if map.stamp == stamp => map,
-                _ => self.read(MAP, retry).await?,
+                _ => self.read_whole(head, retry).await?,
             };
             self.adopt(&Arc::new(map), is_lost.then_some(&known))?;
         }
         Ok(())
     }
 
-    /// The map in force, once the root cannot lose that and go on serving.
-    pub(crate) async fn confirmed(&self) -> Result<ClusterMap> {
+    /// The move of the map in force, once the root cannot lose that and go on serving.
+    pub(crate) async fn confirmed_move(&self) -> Result<Option<RangeMove>> {
         let retry = &mut self.retry();
-        self.root.shard.with(Proof::Confirmed).get(MAP, retry).await?.ok_or_else(|| no_map(retry))
+        let rest = self.root.shard.with(Proof::Confirmed).get::<ClusterMap>(MAP, retry).await?;
+        Ok(rest.ok_or_else(|| no_map(retry))?.topology.range_move)
     }
 
     /// Whether `known` must make way for the stored map, which does not follow from it. That happens
@@ -225,10 +220,9 @@ impl Maps {
         let query = Query::keys((known.epoch.0 + 1..=epoch.0).map(Epoch).map(delta_key));
         let home = self.home();
         let deltas = home.0.read(query, home.attempt(retry)).await.ok()?.values;
-        let map = deltas.into_iter().try_fold(known.encode_to_vec(), |map, delta| {
-            format::decode::<Delta>(&delta?).ok()?.apply(&map)
-        })?;
-        ClusterMap::decode(&*map).ok().filter(|map| map.epoch == epoch)
+        let mut deltas = deltas.into_iter().map(|it| format::decode::<Delta>(&it?).ok());
+        let first = deltas.next()??.apply(known)?;
+        deltas.try_fold(first, |map, delta| delta?.apply(&map))
     }
 
     /// Takes `map` if it is newer than the latest, or if that is still the `lost` one.
@@ -247,8 +241,20 @@ impl Maps {
         Ok(())
     }
 
-    async fn read<T: Message + Default>(&self, key: Bytes, retry: &mut Retry) -> Result<T> {
-        self.home().get(key, retry).await?.ok_or_else(|| no_map(retry))
+    async fn head(&self, retry: &mut Retry) -> Result<Head> {
+        self.home().get(MAP_EPOCH, retry).await?.ok_or_else(|| no_map(retry))
+    }
+
+    /// The map in force, which is that of `head` or a later one.
+    async fn read_whole(&self, mut head: Head, retry: &mut Retry) -> Result<ClusterMap> {
+        loop {
+            let values = self.home().read(Query::keys(head.keys()), retry).await?.values;
+            if let Some(map) = head.map_in(&values)? {
+                return Ok(map);
+            }
+            retry.pause("the cluster map is changing").await?;
+            head = self.head(retry).await?;
+        }
     }
 }
 

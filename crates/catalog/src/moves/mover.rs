@@ -206,7 +206,7 @@ impl<'a> Mover<'a> {
 
     async fn mark(&self) -> Result<Step> {
         // If the root lost the plan, nothing would lead to the keys that had moved.
-        if self.maps.confirmed().await?.range_move.as_ref() != Some(self.plan) {
+        if self.maps.confirmed_move().await?.as_ref() != Some(self.plan) {
             return Err(Error::Conflict);
         }
         let (epoch, start) = (self.plan.epoch, self.plan.start.clone());

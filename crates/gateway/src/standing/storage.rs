@@ -133,7 +133,7 @@ mod tests {
         let node = |(id, disk_id)| StorageNode { id: NodeId(id), disk_id, ..Default::default() };
         let mut map = ClusterMap::default();
         map.storage_nodes = [(1, 7), (2, 0), (3, 0)].map(node).into();
-        map.groups = vec![Group { members: vec![NodeId(2)], ..Default::default() }];
+        map.groups = [Group { members: vec![NodeId(2)], ..Default::default() }].into();
         assert_eq!(Vec::from_iter(serving_nodes(&map).iter().map(|it| it.id.0)), [1, 2]);
     }
 }

@@ -351,8 +351,8 @@ fn map_of(storage_nodes: Vec<StorageNode>, keepers: Vec<Keeper>) -> ClusterMap {
     ClusterMap::from(Topology {
         keepers,
         cluster_id,
-        storage_nodes,
-        groups,
+        storage_nodes: storage_nodes.into(),
+        groups: groups.into(),
         write_quorum: 2,
         ..Topology::default()
     })

@@ -204,7 +204,7 @@ mod tests {
     fn work_after(leaver_is_up: bool, copied: &[u64]) -> Option<(WorkKind, f64, Option<u64>)> {
         let mut map = first_map("c", &roster(4, 4)).unwrap();
         let (members, leavers) = ([1, 2, 3].map(NodeId).into(), vec![NodeId(4)]);
-        map.groups = vec![Group { members, leavers, ..Group::default() }];
+        map.groups = [Group { members, leavers, ..Group::default() }].into();
         let (map, mut copying, mut work) = (Arc::new(map), Copying::default(), Vec::new());
         for &copied in copied {
             let holding = |bytes| {

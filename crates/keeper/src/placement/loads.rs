@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use keelhaul_model::cluster::{ClusterMap, Group};
-use keelhaul_model::{Epoch, GroupId, NodeId};
+use keelhaul_model::{Epoch, GroupId, NodeId, Paged};
 
 use super::disks::Disks;
 use super::pools::Pool;
@@ -143,7 +143,12 @@ impl Loads {
     }
 
     /// How often `node` is in a group with each other node.
-    pub(super) fn count_partners(&self, groups: &[Group], node: NodeId, counts: &mut PerNode<u32>) {
+    pub(super) fn count_partners(
+        &self,
+        groups: &Paged<Group>,
+        node: NodeId,
+        counts: &mut PerNode<u32>,
+    ) {
         for number in self.groups_of(node) {
             groups[number.index()].members.iter().for_each(|&partner| counts[partner] += 1);
         }
@@ -154,7 +159,7 @@ impl Loads {
     /// repair are many.
     pub(super) fn add_group(
         &mut self,
-        groups: &mut Vec<Group>,
+        groups: &mut Paged<Group>,
         width: usize,
         domains: &Domains,
     ) -> Option<()> {

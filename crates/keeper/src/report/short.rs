@@ -269,7 +269,7 @@ mod tests {
     #[test]
     fn p1_h_garbage_on_a_failing_disk_that_has_left_a_group_is_not_short() {
         let mut map = placement::first_map("c", &roster(4, 4)).unwrap();
-        map.groups = vec![Group { members: [1, 2, 3].map(NodeId).into(), ..Group::default() }];
+        map.groups = [Group { members: [1, 2, 3].map(NodeId).into(), ..Group::default() }].into();
         let short_beside = |health: Health| {
             let holds = |chunks, health: Health| {
                 let digests = vec![GroupDigest { chunks, ..GroupDigest::default() }];

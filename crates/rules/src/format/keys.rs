@@ -59,6 +59,7 @@ impl Entry {
 pub const NAME_OFFSET: usize = size_of::<Head>();
 
 // The root shard's records that there is one of. Their letter is `M`.
+/// The map, but for its pages.
 pub const MAP: Bytes = Bytes::from_static(b"Mmap");
 /// The map's epoch, so that a poll which finds no change moves a few bytes.
 pub const MAP_EPOCH: Bytes = Bytes::from_static(b"Mepoch");
@@ -141,6 +142,8 @@ pub enum Space {
     Election = b'L',
     /// The latest changes to the cluster map.
     MapDelta = b'D',
+    /// By list and number: a page of one of the map's lists.
+    MapPage = b'G',
 }
 
 impl Space {

@@ -4,8 +4,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{Epoch, GroupId};
+use keelhaul_model::cluster::{ClusterMap, Group};
+use keelhaul_model::{Epoch, GroupId, Paged};
 use parking_lot::{Condvar, Mutex};
 use rustc_hash::FxHashMap;
 
@@ -25,6 +25,8 @@ struct State {
     /// changes, and a disk that was swapped for an older one has lost its minimum epochs too.
     map_epoch: Option<Epoch>,
     known: FxHashMap<GroupId, Epoch>,
+    /// Those of the last map, whose epochs are in `known`.
+    learnt: Paged<Group>,
     /// Seals from before these epochs must fail, even those that were under way.
     disowned_before: FxHashMap<GroupId, Epoch>,
     /// The group and epoch of each chunk that is being sealed.
@@ -40,16 +42,17 @@ pub(super) struct Claim {
 impl Epochs {
     pub(super) fn new(min_epochs: &BTreeMap<GroupId, Epoch>) -> Self {
         let known = min_epochs.iter().map(|(&group, &epoch)| (group, epoch)).collect();
-        let (disowned_before, claims) = Default::default();
-        let state = State { map_epoch: None, known, disowned_before, claims };
+        let (learnt, disowned_before, claims) = Default::default();
+        let state = State { map_epoch: None, known, learnt, disowned_before, claims };
         Self { state: Mutex::new(state), released: Condvar::new() }
     }
 
     pub(super) fn learn(&self, map: &ClusterMap) {
         let mut state = self.state.lock();
         state.map_epoch = state.map_epoch.max(Some(map.epoch));
-        for (id, group) in map.groups_by_id() {
-            state.raise(id, group.epoch);
+        let learnt = std::mem::replace(&mut state.learnt, map.groups.clone());
+        for (index, group) in map.groups.changed(&learnt) {
+            state.raise(GroupId(index as u32), group.epoch);
         }
     }
 

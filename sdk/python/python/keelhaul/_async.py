@@ -276,7 +276,9 @@ class AsyncClient(_core.BaseClient):
         at = (bucket, prefix)
         return AsyncWatch(self._pool, at, after, await run(self._pool.changes(at, after, 0)))
 
-    async def create_bucket(self, bucket: str, *, feed: bool = False, together: int | None = None) -> None:
+    async def create_bucket(
+        self, bucket: str, *, feed: bool = False, together: int | None = None
+    ) -> None:
         """Makes a bucket. With `feed`, it records its changes for `watch`.
 
         Names that share their first `together` folders, 2 by default, are listed from one shard.

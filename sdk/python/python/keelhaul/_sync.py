@@ -259,7 +259,9 @@ class Client(_core.BaseClient):
         at = (bucket, prefix)
         return Watch(self._pool, at, after, self._pool.changes(at, after, 0).wait())
 
-    def create_bucket(self, bucket: str, *, feed: bool = False, together: int | None = None) -> None:
+    def create_bucket(
+        self, bucket: str, *, feed: bool = False, together: int | None = None
+    ) -> None:
         """Makes a bucket. With `feed`, it records its changes for `watch`.
 
         Names that share their first `together` folders, 2 by default, are listed from one shard.

@@ -273,7 +273,7 @@ impl<R> Backup<R> {
         self.buckets.heed(&later.buckets);
         let revocations = &mut self.map.policy.revocations;
         revocations.retain(|it| !later.map.policy.revocations.contains(it));
-        revocations.extend_from_slice(&later.map.policy.revocations);
+        revocations.extend(later.map.policy.revocations.iter().cloned());
         Ok(later)
     }
 

@@ -81,7 +81,7 @@ pub(crate) async fn restore(
     let guard = Guard { epoch, floor, feed_origin: leap, is_counted: true, ..root_guard.clone() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &guard))).await?;
 
-    let mut writes = Vec::from(map::entries(&map));
+    let mut writes = map::entries(&map);
     writes.push(Entry::absent(RESTORING));
     writes.push(Entry::new(ROOT_GUARD, Some(&root_guard)));
     writes.push(Entry::new(LAST_BUCKET_ID, Some(&Counter { value: leap })));

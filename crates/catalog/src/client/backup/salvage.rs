@@ -23,9 +23,10 @@ use super::{BATCH_ROWS, Backup, BackupError, Progress};
 use crate::client::history::History;
 use crate::evaluate::{Clock, Effect};
 use crate::format::guard::Guard;
-use crate::format::keys::{self, MAP, MoveKeys, Space};
+use crate::format::keys::{self, MAP, MAP_EPOCH, MoveKeys, Space};
 use crate::format::records::{Arrival, Bucket, BucketState, Counter, Receipt};
 use crate::format::{self, decode};
+use crate::map::rows::Head;
 use crate::transport::Query;
 use crate::transport::recovery::Visit;
 use crate::transport::remote::protocol::{self, Found};
@@ -102,7 +103,11 @@ impl Salvage {
 
     /// The cluster map that `member` has, if it is one of the root's.
     pub async fn map_of(member: &Visit) -> Result<Option<ClusterMap>, BackupError> {
-        Ok(format::decode_value(&value(member, MAP).await?)?)
+        let Some(head) = format::decode_value::<Head>(&value(member, MAP_EPOCH).await?)? else {
+            return Ok(None);
+        };
+        let found = member.read(Query::keys(head.keys())).await.map_err(BackupError::Member)?;
+        Ok(head.map_in(&Vec::from_iter(found.values.into_iter().map(|it| it.bytes)))?)
     }
 
     /// Whether a salvage that lacks `effect` may lack a revocation, or a change of a bucket's settings.

@@ -260,7 +260,7 @@ mod tests {
     fn after_a_restart() -> Survey {
         let mut map = first_map("c", &roster(4, 4)).unwrap();
         let (members, leavers) = ([1, 2, 3].map(NodeId).into(), vec![NodeId(4)]);
-        map.groups = vec![Group { epoch: Epoch(2), members, leavers, ..Group::default() }];
+        map.groups = [Group { epoch: Epoch(2), members, leavers, ..Group::default() }].into();
         (1..=4).for_each(|node| quorums::record(&mut map, NodeId(node), 7));
         let status = |incarnation| Ok(NodeStatus { incarnation, ..NodeStatus::default() });
         Survey {

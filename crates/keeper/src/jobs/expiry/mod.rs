@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
+use keelhaul_model::Paged;
 use keelhaul_model::cluster::{ExpiryRule, KeyRange};
 use tokio::time::Instant;
 
@@ -33,7 +34,7 @@ pub(super) struct Expiry {
     schedules: Vec<Schedule>,
     /// Those for which the schedules were made.
     ranges: Vec<KeyRange>,
-    rules: Vec<ExpiryRule>,
+    rules: Paged<ExpiryRule>,
 }
 
 impl Job for Expiry {
@@ -46,7 +47,7 @@ impl Job for Expiry {
             self.schedules.retain(|it| map.ranges.contains(&it.range));
             self.schedules.extend(new.cloned().map(Schedule::new));
             (self.ranges, self.rules) = (map.ranges.clone(), map.policy.expiry_rules.clone());
-            let plans = schedule::plans(&self.rules);
+            let plans = schedule::plans(&self.rules.to_vec());
             self.schedules.iter_mut().for_each(|it| it.follow(&plans));
         }
         let turns = stream::iter(&mut self.schedules).map(|it| it.take_turns(keeper));

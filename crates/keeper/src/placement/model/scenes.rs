@@ -251,7 +251,7 @@ fn a_short_drain_does_not_mix_the_classes_for_good() {
     let mut model = Model::new(7, &[(Hdd, TB)]);
     (7..12).for_each(|machine| model.add(&machine.to_string(), &[(Ssd, TB)]));
     for (draining, state) in [(false, Fit), (true, Draining), (false, Fit)] {
-        model.map.storage_nodes[..2].iter_mut().for_each(|node| node.draining = draining);
+        model.map.storage_nodes.iter_mut().take(2).for_each(|node| node.draining = draining);
         model.set([1, 2], state);
         model.settle();
     }

@@ -112,7 +112,7 @@ async fn p4_h_a_restarted_node_seals_nothing_before_it_has_a_map() {
     assert!(matches!(new.put(&store, Epoch(1)).await, Err(Error::NoMap)));
     assert!(matches!(store.upkeep().drop_group(ColumnId(0), Epoch(1)).await, Err(Error::NoMap)));
 
-    let groups = vec![Group { epoch: Epoch(4), ..Group::default() }];
+    let groups = [Group { epoch: Epoch(4), ..Group::default() }].into();
     store.learn(&ClusterMap::from(Topology { epoch: Epoch(9), groups, ..Topology::default() }));
     assert!(matches!(
         new.seal(&store, Epoch(3)).await,
