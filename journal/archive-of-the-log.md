@@ -33,8 +33,30 @@ These were reasoned, and only the chosen ones were built.
 - A member's log was to be kept from the last archived write. An idle shard would then never trim its ticks, so entries also say how far no write follows.
 - The longest branch is not the right one. Folders that were set aside may have more writes than those that last confirmed any.
 
+## Gaps and damage
+
+The scrubber reads each volume after the chunks. Damage gives the shelf a new id, which is how a node already said that it had dropped writes, so the
+keeper needed nothing new.
+
+A shelf's id was at first kept on its disk. A tester put each storage disk in turn back from an old copy, with health in between, and then destroyed the catalog:
+1,300 answers were wrong, since an old copy has the same id. Removing the logs of stopped nodes did the same. Now each process draws its own id.
+
+| Option | Why not |
+|---|---|
+| Keep the id after a clean stop | A copy that was taken after an earlier clean stop passes. |
+| Have the keeper remember each shelf's last edition | It looks once a second, and so misses the last second's writes. |
+| Have the leader compare a returning witness's note with its last answer | A new leader does not know that answer. |
+| Compare the witnesses' logs write by write | It is exact, and would read up to twice a snapshot's bytes on each. |
+
+The price is a snapshot of each shard whose witness restarts. A stop cannot harm the archive, so `may_stop_a_domain` does not wait for it, and a rolling restart's
+snapshots overlap with its steps.
+
+Three things leave a gap until the next snapshot: a witness with no room, an upgrade, and a new leader whose log is too short. To close them would mean
+refusing writes meanwhile, the deletes that make room among them. So they are made short and visible: those snapshots go first, eight at once,
+and the cluster is unhealthy until they end. At first only a witness's loss made it so, and an upgraded cluster was healthy with no archive at all.
+
 ## What it does not do
 
 - The archive is not signed, as successions were not. A signature needs a key that outlasts every member and that no storage node has.
-- Nothing scrubs it, and a storage disk that is put back from an old copy keeps its shelf's id. Another node has those writes, and a snapshot comes within a day.
+- A storage machine that is put back together with its memory keeps its shelf's id. Another node has those writes, and a snapshot comes within a day.
 - `recover` rebuilds shards one after another, once for its plan and once more after it has retired the nodes.

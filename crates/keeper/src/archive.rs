@@ -14,7 +14,7 @@ use crate::survey::Survey;
 /// so many bytes. More would save work, and take more room and a longer replay.
 const LOG_PER_SNAPSHOT: u64 = 2;
 const LEAST_LOG_BYTES: u64 = 16 << 20;
-/// Nothing looks for damage in the archive, so a shard that is written gets a new snapshot this often.
+/// Nothing notices a machine that is put back together with its memory, so a shard that is written gets a new snapshot this often.
 const MAX_AGE_MS: u64 = 86_400_000;
 
 /// Those of the storage nodes that have answered, by name.
@@ -25,7 +25,7 @@ pub(crate) struct Shelves<'a>(pub(crate) BTreeMap<&'a str, (&'a StorageNode, She
 pub(crate) enum Lack {
     #[error("it has none yet")]
     Snapshot,
-    #[error("{0} has lost its part")]
+    #[error("{0} has started, or has lost its part")]
     Emptied(String),
     #[error("its witnesses have changed")]
     Witnesses,
@@ -67,12 +67,12 @@ impl<'a> Shelves<'a> {
             |it: &Witness| self.get(&it.name).is_none_or(|it| it.volumes.contains(volume));
         if let Some((name, _)) = label.shelves.iter().find(is_emptied) {
             Err(Lack::Emptied(name.clone()))
+        } else if label.from.unwrap_or_default().write < standing.unarchived {
+            Err(Lack::Writes)
         } else if label.witnesses != list.epoch || list.nodes.iter().any(is_new) {
             Err(Lack::Witnesses)
         } else if !list.confirms(may_hold) {
             Err(Lack::Copies)
-        } else if label.from.unwrap_or_default().write < standing.unarchived {
-            Err(Lack::Writes)
         } else {
             Ok((volume, label))
         }

@@ -13,7 +13,7 @@ pub struct Report {
     /// Every node is up and caught up, and every chunk has all its copies or pieces, each in
     /// its own failure domain. A keeper leads, and has audited the storage nodes that run now.
     pub healthy: bool,
-    /// It is healthy, or would be but for `rebuilt_nodes`. So any one failure domain may be stopped.
+    /// It is healthy, or would be but for `rebuilt_nodes` and snapshots that are awaited. So any one failure domain may be stopped.
     pub may_stop_a_domain: bool,
     /// The storage nodes that are dead, and all of whose data and duties others have taken over.
     pub rebuilt_nodes: Vec<String>,

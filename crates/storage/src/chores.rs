@@ -148,13 +148,23 @@ pub(crate) async fn scrub_once(
     period: Duration,
 ) -> Result<(), Error> {
     let needed_rate = store.scrub_cost() as f64 / period.as_secs_f64();
-    let (mut pass, mut due) = (store.begin_scrub(), Instant::now());
-    while let Some((rest, bytes)) = store.scrub(pass).await? {
-        pass = rest;
+    let mut due = Instant::now();
+    let mut pace = |bytes: u64| {
         // The steps' own time counts, but a delay is not made up for in a burst.
         due += Duration::from_secs_f64(bytes as f64 / needed_rate.max(least_rate as f64));
         due += due.elapsed().saturating_sub(Duration::from_secs(1));
-        sleep_until(due).await;
+        sleep_until(due)
+    };
+    let mut pass = store.begin_scrub();
+    while let Some((rest, bytes)) = store.scrub(pass).await? {
+        pass = rest;
+        pace(bytes).await;
+    }
+    for mut check in store.begin_volume_checks() {
+        while let Some((rest, bytes)) = store.check_volume(check).await? {
+            check = rest;
+            pace(bytes).await;
+        }
     }
     Ok(())
 }

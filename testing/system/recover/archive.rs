@@ -1,6 +1,7 @@
 //! What a recovery brings back from the storage nodes' archive, with no backup.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use keelhaul_client::ErrorKind;
@@ -163,6 +164,47 @@ async fn a_keeper_that_dies_in_a_snapshot_loses_nothing_and_the_next_keeps_the_a
         files.iter().filter(|it| it.to_string_lossy().ends_with(end)).count()
     };
     wait_until("only the last snapshot is left", || kinds(".snapshot") == 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p1_the_archive_outlasts_an_old_copy_of_each_storage_disk_in_turn() {
+    let mut farm = farm(1).await;
+    wait_for_snapshots(&farm.cluster);
+    let nodes = farm.cluster.names("storage");
+    let restart = |cluster: &Cluster, node: &str, change: fn(&std::path::Path)| {
+        cluster.kill(node);
+        change(&cluster.node(node).data_dir);
+        cluster.start_node(node);
+        wait_for_snapshots(cluster);
+    };
+    nodes.iter().for_each(|node| restart(&farm.cluster, node, copy_aside));
+    save(&farm, 0..20, 10).await;
+    wait_for_snapshots(&farm.cluster);
+    nodes.iter().for_each(|node| restart(&farm.cluster, node, exchange));
+    destroy_and_recover(&mut farm);
+    assert_eq!(count(&mut farm, 0..20, 10).await, 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damage_to_every_copy_of_a_snapshot_is_found_and_mended() {
+    let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1);
+    let mut farm = Farm::on(cluster.set("storage.scrub_pause=200ms").start(), |_| {}).await;
+    wait_for_snapshots(&farm.cluster);
+    save(&farm, 0..20, 10).await;
+    farm.cluster.stop_repair();
+    let folders =
+        farm.cluster.names("storage").into_iter().map(|it| farm.cluster.node(&it).data_dir);
+    let mut files = Vec::from_iter(folders.flat_map(|folder| files_under(&folder)));
+    files.retain(|it| it.to_string_lossy().ends_with(".snapshot"));
+    assert!(files.len() >= 2, "{files:?}");
+    for file in &files {
+        let file = fs::File::options().write(true).open(file).unwrap();
+        file.write_all_at(b"damage", 10).unwrap();
+    }
+    farm.cluster.revive("keeper-0");
+    wait_until("they have been replaced", || files.iter().all(|it| !it.exists()));
+    destroy_and_recover(&mut farm);
+    assert_eq!(count(&mut farm, 0..20, 10).await, 20);
 }
 
 #[tokio::test(flavor = "multi_thread")]

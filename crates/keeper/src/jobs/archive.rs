@@ -28,6 +28,8 @@ use crate::{Error, Keeper};
 /// Two are enough, as for a note. With a third, the loss of a node meanwhile does not spoil a snapshot.
 const COPIES: usize = 3;
 const PARALLEL_SHARDS: usize = 2;
+/// The shards whose archives have gaps go first, and so many at once. Each takes a few megabytes.
+const PARALLEL_GAPS: usize = 8;
 /// Smaller tables are sent together.
 const PART_BYTES: usize = 1 << 20;
 
@@ -62,9 +64,17 @@ impl Job for Archive {
         }
         if !due.is_empty() {
             let cut = cut(keeper, &shelves).await;
-            let snapshots = Vec::from_iter(due.into_iter().map(|id| replace(keeper, id, &cut)));
-            let ends: Vec<_> =
-                stream::iter(snapshots).buffer_unordered(PARALLEL_SHARDS).collect().await;
+            let all = |ids: Vec<ShardId>, parallel| {
+                let snapshots = Vec::from_iter(ids.into_iter().map(|id| replace(keeper, id, &cut)));
+                stream::iter(snapshots).buffer_unordered(parallel).collect::<Vec<_>>()
+            };
+            let has_gap = |id: &ShardId| {
+                let mut its = standings.iter().filter(|it| it.0 == *id);
+                its.any(|it| shelves.snapshot_of(&it.1).is_err())
+            };
+            let (urgent, routine) = due.into_iter().partition(has_gap);
+            let mut ends = all(urgent, PARALLEL_GAPS).await;
+            ends.extend(all(routine, PARALLEL_SHARDS).await);
             // The next survey must have begun after this.
             self.observations.next().await;
             let end = ends.into_iter().collect::<Result<(), _>>();

@@ -48,16 +48,16 @@ const FORGOTTEN_DAMAGE: &str = "it had found more damage than it could record be
                                 or has ended no scrub within `scrub_period`, or has been away for an hour, \
                                 and is reading all its chunks again at its `scrub_rate`";
 
-/// An audit follows every start, so a sound cluster would be called unhealthy just after it had said
-/// that it serves. So a report that lacks nothing but the audit's verdict waits a little for that.
+/// An audit and snapshots follow every start, so a sound cluster would be called unhealthy just after it had said
+/// that it serves. So a report that lacks nothing but those waits a little for them.
 pub(crate) async fn make(keeper: &Keeper) -> Report {
     loop {
-        let (report, awaited_audit) = make_now(keeper).await;
-        let Some(awaited_audit) = awaited_audit else {
+        let (report, awaited) = make_now(keeper).await;
+        if awaited.is_empty() {
             *keeper.audit_awaited_since.lock() = None;
             return report;
-        };
-        if report.problems.iter().any(|it| *it != awaited_audit && it != NO_LEADER) {
+        }
+        if report.problems.iter().any(|it| !awaited.contains(it) && it != NO_LEADER) {
             return report;
         }
         let since = *keeper.audit_awaited_since.lock().get_or_insert_with(Instant::now);
@@ -73,8 +73,8 @@ pub(crate) async fn is_healthy(keeper: &Keeper) -> bool {
     make_now(keeper).await.0.healthy
 }
 
-/// Gives the report, and that of its problems which says that an audit has yet to end.
-async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
+/// Gives the report, and those of its problems which say that an audit or a snapshot has yet to end.
+async fn make_now(keeper: &Keeper) -> (Report, Vec<String>) {
     let mut problems = Vec::new();
     if !matches!(timeout(2 * ROUND, keeper.catalog.refresh_map()).await, Ok(Ok(_))) {
         problems.push("the cluster map cannot be read".to_owned());
@@ -107,17 +107,17 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
     let short = check_chunks(keeper, &survey, &mut problems).await;
     let moves = moves::Outlook::of(&survey, &keeper.config);
     let mut changes = roster::changes_under_way(&map, moves.are_due);
-    changes.extend(moves.drains_held_up);
-    let owing = survey.leavers_with_archive(&map).into_iter();
-    changes.extend(owing.map(|it| format!("{} waits for new snapshots of the catalog", it.name)));
+    changes.extend(moves.drains_held_up.into_iter().chain(drains_that_await_snapshots(&survey)));
     warnings.extend(moves.warnings);
     changes.extend(agreement::refused_move(keeper, &shards).await);
     changes.extend(standings.changes(&map));
-    let archive = standings.archive(&survey, &mut problems);
+    let archive = standings.archive(&survey);
     let fullest = survey.fullest();
     let (percent_full, capacity) = capacity::of(&survey);
     let may_stop_a_domain = problems.is_empty();
-    problems.extend(harmless);
+    // A snapshot that is awaited forbids the replacement of a disk, though not a stop.
+    problems.extend(harmless.into_iter().chain(archive.awaited.clone()));
+    let awaited = archive.awaited.iter().cloned().chain(awaited_audit(&survey)).collect();
     let report = Report {
         healthy: problems.is_empty(),
         may_stop_a_domain,
@@ -143,7 +143,12 @@ async fn make_now(keeper: &Keeper) -> (Report, Option<String>) {
         nodes,
         ..of_map(&map)
     };
-    (report, awaited_audit(&survey))
+    (report, awaited)
+}
+
+fn drains_that_await_snapshots(survey: &Survey) -> impl Iterator<Item = String> {
+    let owing = survey.leavers_with_archive(&survey.map).into_iter();
+    owing.map(|it| format!("{} waits for new snapshots of the catalog", it.name))
 }
 
 /// The part of a report that the map alone gives.

@@ -9,7 +9,7 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::note::{Doubt, Order, Phase, Standing, Witness};
 
 use crate::Keeper;
-use crate::archive::{Lack, Shelves};
+use crate::archive::Shelves;
 use crate::status::{ArchiveReport, Warning, WarningKind};
 use crate::survey::Survey;
 use crate::timers::{REQUEST_TIMEOUT, ROUND};
@@ -30,18 +30,13 @@ impl Standings {
         self.0.iter().filter_map(|(_, standing)| trouble_of(standing))
     }
 
-    /// A witness whose disk has been replaced is a problem, or the next could be replaced too soon.
-    pub(super) fn archive(&self, survey: &Survey, problems: &mut Vec<String>) -> ArchiveReport {
+    pub(super) fn archive(&self, survey: &Survey) -> ArchiveReport {
         let shelves = Shelves::of(survey);
-        let mut report = ArchiveReport { bytes: shelves.bytes(), ..ArchiveReport::default() };
-        for (shard, standing) in &self.0 {
-            if let Err(lack) = shelves.snapshot_of(standing) {
-                let line = format!("shard {shard} awaits a snapshot in the archive, since {lack}");
-                problems.extend(matches!(lack, Lack::Emptied(_)).then(|| line.clone()));
-                report.awaited.push(line);
-            }
-        }
-        report
+        let awaited = self.0.iter().filter_map(|(shard, standing)| {
+            let lack = shelves.snapshot_of(standing).err()?;
+            Some(format!("shard {shard} awaits a snapshot in the archive, since {lack}"))
+        });
+        ArchiveReport { bytes: shelves.bytes(), awaited: awaited.collect() }
     }
 
     pub(super) fn silences(&self) -> impl Iterator<Item = String> {

@@ -15,6 +15,9 @@ pub const PREFIX: &str = "archive-";
 /// No frame is longer, so a greater length is damage.
 pub const MAX_FRAME_BYTES: usize = 32 << 20;
 
+/// What a frame has besides its payload.
+pub const FRAMING_BYTES: usize = 8;
+
 /// Appends `payload` to `out`, as a frame.
 pub fn frame(payload: &[u8], out: &mut Vec<u8>) {
     out.put_u32(payload.len() as u32);
@@ -36,7 +39,7 @@ impl Frames {
         while let Ok(length) = (&self.0[..]).try_get_u32().map(|it| it as usize) {
             if length > MAX_FRAME_BYTES {
                 self.0.advance(4);
-            } else if length + 8 > self.0.len() {
+            } else if length + FRAMING_BYTES > self.0.len() {
                 break;
             } else {
                 self.0.advance(4);

@@ -1,4 +1,4 @@
-//! This node's volumes of the catalog's archive: shards' logs, and snapshots. Only a recovery reads them.
+//! This node's volumes of the catalog's archive: shards' logs, and snapshots. Only a recovery and the scrubber read them.
 //!
 //! A write is durable with its [note](super::notes), and is filed here later, with many others. Each
 //! process begins volumes of its own, so nothing is ever written behind a torn frame.
@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
-use keelhaul_model::note::archive::{Frames, frame};
+use keelhaul_model::note::archive::{FRAMING_BYTES, Frames, frame};
 use keelhaul_model::note::{Label, SnapshotPart, Volume};
 use parking_lot::Mutex;
 use prost::Message;
 
-use super::salvage::Salvage;
+use super::salvage::{Salvage, is_damage};
 use crate::disk::{Disk, File, Mode, Reach};
 
 const READ_BYTES: u64 = 2 << 20;
@@ -47,7 +47,7 @@ impl Archive {
     /// What cannot be read counts as empty, since other nodes have it too.
     pub(super) fn load(disk: &dyn Disk, generation: u64) -> Self {
         let label = |name: &str| {
-            let bytes = read_file(disk, &label_of(name), 0).ok()?;
+            let bytes = read_file(disk, &label_of(name), 0, Reach::Device).ok()?;
             Label::decode(Frames::default().feed(&bytes).pop()?).ok()
         };
         let volume = |name: String| {
@@ -158,13 +158,51 @@ impl Archive {
 
 /// Some of a volume, from the offset `bytes` on.
 pub(super) fn read(disk: &dyn Disk, volume: &Volume) -> io::Result<Vec<u8>> {
-    read_file(disk, &volume.name(), volume.bytes)
+    read_file(disk, &volume.name(), volume.bytes, Reach::Device)
 }
 
-fn read_file(disk: &dyn Disk, name: &str, offset: u64) -> io::Result<Vec<u8>> {
+/// The scrubber's reading of one volume, as far as it reached when it was listed.
+pub(crate) struct VolumeCheck {
+    volume: Volume,
+    frames: Frames,
+    read_bytes: u64,
+    sound_bytes: u64,
+}
+
+impl VolumeCheck {
+    /// Of each log, and each snapshot that has been finished.
+    pub(super) fn of_all(archive: &Archive) -> Vec<Self> {
+        let volumes = archive.volumes().into_iter();
+        let check =
+            |volume| Self { volume, frames: Frames::default(), read_bytes: 0, sound_bytes: 0 };
+        volumes.filter(|it| !it.is_snapshot || it.label.is_some()).map(check).collect()
+    }
+
+    /// Reads a little more, and says how much. That is 0 at the end, or where the file is gone.
+    pub(super) fn advance(&mut self, disk: &dyn Disk) -> io::Result<u64> {
+        let read = read_file(disk, &self.volume.name(), self.read_bytes, Reach::PastCache);
+        let mut bytes = match read {
+            Err(error) if error.kind() == ErrorKind::NotFound || is_damage(&error) => Vec::new(),
+            read => read?,
+        };
+        bytes.truncate((self.volume.bytes - self.read_bytes) as usize);
+        let sound = self.frames.feed(&bytes);
+        self.sound_bytes += sound.iter().map(|it| (it.len() + FRAMING_BYTES) as u64).sum::<u64>();
+        self.read_bytes += bytes.len() as u64;
+        Ok(bytes.len() as u64)
+    }
+
+    /// Once it has ended: whether the volume lacks anything, and has not been removed meanwhile.
+    pub(super) fn has_found_damage(&self, archive: &Archive) -> bool {
+        self.sound_bytes < self.volume.bytes
+            && archive.volumes.lock().contains_key(&self.volume.name())
+    }
+}
+
+fn read_file(disk: &dyn Disk, name: &str, offset: u64, reach: Reach) -> io::Result<Vec<u8>> {
     let file = disk.open(name, Mode::ReadOnly)?;
     match file.size()?.saturating_sub(offset).min(READ_BYTES) {
         0 => Ok(Vec::new()),
-        length => Salvage::new(&*file).read(offset, length as usize, Reach::Device),
+        length => Salvage::new(&*file).read(offset, length as usize, reach),
     }
 }

@@ -7,6 +7,7 @@ use keelhaul_model::ErrorKind;
 use keelhaul_model::note::archive_request::Step;
 use keelhaul_model::note::{Author, Keep, Mark, NoteReply, Shelf, Volume};
 
+use super::archive::VolumeCheck;
 use super::shared::Core;
 use super::{Error, Store, archive, successions};
 
@@ -101,6 +102,31 @@ impl Store {
             _ => Ok(archive::read(&*core.files.disk, &volume)?),
         }))
         .await?
+    }
+
+    pub(crate) fn begin_volume_checks(&self) -> Vec<VolumeCheck> {
+        VolumeCheck::of_all(&self.core.notes.archive)
+    }
+
+    /// Checks a little more. Unless the volume has ended, returns the check and the bytes that it read.
+    pub(crate) async fn check_volume(
+        &self,
+        mut check: VolumeCheck,
+    ) -> Result<Option<(VolumeCheck, u64)>, Error> {
+        self.blocking(move |core| {
+            let bytes = check.advance(&*core.files.disk)?;
+            if bytes > 0 {
+                return Ok(Some((check, bytes)));
+            }
+            // A removal deletes the file before it changes the list.
+            let _alone = core.alone()?;
+            if check.has_found_damage(&core.notes.archive) {
+                tracing::warn!("a volume of the catalog's archive is damaged");
+                core.notes.disown_shelf();
+            }
+            Ok(None)
+        })
+        .await
     }
 
     /// Gives the files room for more than they hold. A delete waits for its note, and deletes are what

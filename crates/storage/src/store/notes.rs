@@ -55,9 +55,6 @@ struct Edition {
     /// The archive has the writes of the editions up to this one.
     #[prost(uint64, tag = "21")]
     filed: u64,
-    /// See [`Shelf::id`].
-    #[prost(fixed64, tag = "22")]
-    shelf: u64,
 }
 
 /// What the next edition is made of.
@@ -65,6 +62,7 @@ struct Latest {
     book: Notebook,
     number: u64,
     writes: Vec<Unfiled>,
+    /// See [`Shelf::id`].
     shelf: u64,
 }
 
@@ -105,12 +103,13 @@ impl Notes {
     /// Other nodes have the notes too, so a file that cannot be read is only overwritten.
     pub(super) fn load(disk: &dyn Disk, disk_id: u64, generation: u64) -> Self {
         let (mut editions, current) = read_all(disk, NAMES, disk_id);
-        let Edition { number, notes, saved_ms, filed, shelf, .. } =
+        let Edition { number, notes, saved_ms, filed, .. } =
             editions.values().next_back().cloned().unwrap_or_default();
         let unfiled = editions.split_off(&(filed + 1)).into_values().flat_map(|it| it.writes);
         let (unfiled, has_unfiled) = (unfiled.collect(), [true; 2]);
         let files = NoteFiles { current, unfiled, has_unfiled, filed, ..NoteFiles::default() };
-        let shelf = if shelf == 0 { rand::random() } else { shelf };
+        // The folder may be an old copy, or have lost files, and nothing in it would show that.
+        let shelf = rand::random();
         let book = Notebook::new(notes, rand::random());
         let of_format_2 = read_all(disk, NAMES_IN_FORMAT_2, 0).0.pop_last().unwrap_or_default();
         Self {
@@ -172,7 +171,6 @@ impl Notes {
             notes: latest.book.notes(),
             disk_id: self.disk_id,
             saved_ms: keelhaul_model::now_ms(),
-            shelf: latest.shelf,
             ..Edition::default()
         }
     }
@@ -199,6 +197,11 @@ impl Notes {
         let latest = &mut *self.latest.lock();
         latest.number += 1;
         latest.number
+    }
+
+    /// Has the keeper replace all that is in the archive here.
+    pub(super) fn disown_shelf(&self) {
+        self.latest.lock().shelf = rand::random();
     }
 
     /// Whether somebody else has removed one of the files, or put another in its place.
@@ -273,8 +276,7 @@ impl Notes {
                 // A full disk must still confirm deletes. The new id has the keeper take a snapshot.
                 Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded) => {
                     tracing::warn!("there is no room for the catalog's archive");
-                    edition.shelf = rand::random();
-                    self.latest.lock().shelf = edition.shelf;
+                    self.disown_shelf();
                 }
                 filed => filed?,
             }
@@ -367,9 +369,10 @@ mod tests {
         assert_eq!(ask(&Notes::load(&disk, 8, 0)).note, None, "a new disk has another's note");
     }
 
-    /// Saves writes of 3 KiB, and gives the id of the shelf.
-    fn log(disk: &SimulatedDisk, indexes: std::ops::Range<u64>, room: u64) -> u64 {
+    /// Saves writes of 3 KiB, and gives the id of the shelf before and after.
+    fn log(disk: &SimulatedDisk, indexes: std::ops::Range<u64>, room: u64) -> [u64; 2] {
         let notes = Notes::load(disk, 7, 0);
+        let first_id = notes.shelf(room).id;
         notes.reserve_room(disk, 0).unwrap();
         let ticket = notes.ask(Author::default()).ticket;
         for write in indexes {
@@ -379,7 +382,7 @@ mod tests {
             let keep = Keep { ticket, note: Some(Note { mark, ..Note::default() }), log };
             notes.save(disk, notes.add(keep).unwrap(), room).unwrap();
         }
-        notes.shelf(room).id
+        [first_id, notes.shelf(room).id]
     }
 
     fn archived(disk: &SimulatedDisk) -> BTreeSet<u64> {
@@ -396,19 +399,19 @@ mod tests {
     fn every_saved_write_outlasts_its_edition_and_its_process() {
         let disk = SimulatedDisk::new(0);
         let ids = [0..1, 1..3, 3..900, 900..905].map(|indexes| {
-            let (end, id) = (indexes.end, log(&disk, indexes, u64::MAX));
-            assert_eq!(archived(&disk), (0..end).collect());
+            let (end, [id, later_id]) = (indexes.end, log(&disk, indexes, u64::MAX));
+            assert_eq!((archived(&disk), id), ((0..end).collect(), later_id));
             id
         });
-        assert_eq!(ids, [ids[0]; 4]);
+        assert_eq!(BTreeSet::from(ids).len(), 4, "a process vouches for an earlier one's shelf");
     }
 
     #[test]
     fn logs_that_have_no_room_hold_up_no_note_and_the_shelf_shows_it() {
         let disk = SimulatedDisk::new(0);
-        let before = log(&disk, 0..5, 1 << 20);
-        assert_ne!(log(&disk, 5..900, 1 << 20), before);
-        let shelf = Notes::load(&disk, 7, 0).shelf(0);
-        assert!(shelf.id != before && shelf.log_bytes() <= 1 << 20);
+        log(&disk, 0..5, 1 << 20);
+        let [before, after] = log(&disk, 5..900, 1 << 20);
+        assert_ne!(before, after);
+        assert!(Notes::load(&disk, 7, 0).shelf(0).log_bytes() <= 1 << 20);
     }
 }
