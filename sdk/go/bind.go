@@ -62,6 +62,7 @@ func (c *Client) bindPut(ctx context.Context, bucket, name string, key *pb.Idemp
 		if err := question.open(mux.Opening{Small: true}); err != nil {
 			return err
 		}
+		question.race(mux.GoalHead)
 		_, err := question.stream.Head()
 		if answer, ok := err.(*mux.Closed); ok && (Code(answer.Code) == ErrKeyReused || Code(answer.Code) == ErrConditionFailed) {
 			return nil // the key has a result, which the real put will get

@@ -55,9 +55,7 @@ func (o *operation) wordOf(err error) word {
 	switch code := answer.code; {
 	case code == ErrKeyReused && o.doubt.bodyMayChange:
 		return saysNever
-	case code == ErrKeyReused, code == ErrConditionFailed, code == ErrNotFound, code == ErrBucketExists, code == ErrBucketNotEmpty,
-		code == ErrBucketNotFound && answer.foundNothing, code == ErrForbidden && answer.locked,
-		code == ErrVersionGone && o.request.GetSet() != nil:
+	case o.isResult(answer):
 		return saysResult
 	case code == ErrUploadNotFound,
 		code == ErrBucketNotFound && (o.endsWithBucket() || (isChosen && answer.generation == nil)),
@@ -66,6 +64,19 @@ func (o *operation) wordOf(err error) word {
 		return saysNever
 	}
 	return saysNothing
+}
+
+// isResult reports whether an answer is the result of the write's key (O-17).
+func (o *operation) isResult(answer *verdict) bool {
+	switch answer.code {
+	case ErrKeyReused, ErrConditionFailed, ErrNotFound, ErrBucketExists, ErrBucketNotEmpty:
+		return true
+	case ErrBucketNotFound:
+		return answer.foundNothing
+	case ErrForbidden:
+		return answer.locked
+	}
+	return answer.code == ErrVersionGone && o.request.GetSet() != nil
 }
 
 // endsWithBucket reports whether the request cannot take effect in a bucket that is made later: it

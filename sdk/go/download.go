@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/hedge"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
@@ -117,7 +118,13 @@ func (r *Reader) receive() error {
 			return err
 		}
 	}
-	block, err := r.op.stream.Recv()
+	block, err := r.op.stream.RecvWithin(hedge.LeastDelay / 2)
+	if err == mux.ErrLate {
+		if r.askForRest(); r.op.overtake(r.acceptRival) {
+			r.stream.Store(r.op.stream)
+		}
+		block, err = r.op.stream.Recv()
+	}
 	switch {
 	case err == io.EOF:
 		return fmt.Errorf("%w: the body ends early", ErrCorrupt) // O-40
@@ -149,23 +156,17 @@ func (r *Reader) checkWhole(offset uint64, data []byte) {
 
 // open starts an attempt: the caller's request at first, and later the rest of that version (O-41).
 func (r *Reader) open() error {
-	get := r.op.request.GetGet()
 	if r.started {
-		get.Version, get.Condition, get.Range = &r.info.Version, nil, Between(int64(r.position), int64(r.end)).wire
+		r.askForRest()
 	}
 	payload, err := r.head(mux.Opening{Window: firstWindow, Small: !r.large})
 	if err != nil {
 		return err
 	}
 	r.op.stopTiming() // how long the rest takes is up to the reader
-	var head pb.GetStart
-	if err := decode(payload, &head); err != nil {
+	head, info, err := r.checkHead(payload)
+	if err != nil {
 		return err
-	}
-	info := infoFrom(head.Object)
-	sound := head.Start <= head.End && head.End <= uint64(info.Size) && info.Size >= 0 && head.FirstBlockOffset <= head.Start
-	if !sound || (r.started && (!sameObject(info, r.info) || head.Start != r.position || head.End != r.end)) {
-		return fmt.Errorf("%w: it is not what was asked for", ErrCorrupt)
 	}
 	// Only the head tells whether a download is small. One that is not leaves its reserved slot,
 	// and waits for an ordinary one (O-57).
@@ -179,6 +180,33 @@ func (r *Reader) open() error {
 	}
 	r.salt, r.offset = head.Salt, head.FirstBlockOffset
 	return nil
+}
+
+func (r *Reader) askForRest() {
+	get := r.op.request.GetGet()
+	get.Version, get.Condition, get.Range, get.WaitMs = &r.info.Version, nil, Between(int64(r.position), int64(r.end)).wire, 0
+}
+
+func (r *Reader) checkHead(payload []byte) (*pb.GetStart, ObjectInfo, error) {
+	head := new(pb.GetStart)
+	if err := decode(payload, head); err != nil {
+		return nil, ObjectInfo{}, err
+	}
+	info := infoFrom(head.Object)
+	sound := head.Start <= head.End && head.End <= uint64(info.Size) && info.Size >= 0 && head.FirstBlockOffset <= head.Start
+	if !sound || (r.started && (!sameObject(info, r.info) || head.Start != r.position || head.End != r.end)) {
+		return nil, ObjectInfo{}, fmt.Errorf("%w: it is not what was asked for", ErrCorrupt)
+	}
+	return head, info, nil
+}
+
+// acceptRival has the next block be the first of the stream whose head this is.
+func (r *Reader) acceptRival(payload []byte) error {
+	head, _, err := r.checkHead(payload)
+	if err == nil {
+		r.salt, r.offset = head.Salt, head.FirstBlockOffset
+	}
+	return err
 }
 
 // sameObject does not go by the version's number. That rises when the object is tagged or becomes current

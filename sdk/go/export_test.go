@@ -16,7 +16,7 @@ func (c *Client) Addresses() (addresses []string) {
 	c.pool.mu.Lock()
 	defer c.pool.mu.Unlock()
 	for _, conn := range c.pool.open {
-		if conn.State().Usable {
+		if conn.State().Usable && conn.spareFor != detouring {
 			addresses = append(addresses, conn.gateway.address)
 		}
 	}

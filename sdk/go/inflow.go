@@ -80,6 +80,8 @@ func (r *inflow) head(opening mux.Opening) ([]byte, error) {
 		return nil, err
 	}
 	r.stream.Store(r.op.stream)
+	r.op.race(mux.GoalHead)
+	r.stream.Store(r.op.stream)
 	return r.op.stream.Head()
 }
 

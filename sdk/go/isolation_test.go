@@ -96,7 +96,7 @@ func TestP5g127StalledUploadsHoldBackNothing(t *testing.T) {
 
 func TestP5mSmallOperationsPassWhenSlowStreamsWantMoreSlotsThanThereAre(t *testing.T) {
 	const slots, slowStreams = 128, 150
-	s := newStore(t, oneConnection, memory(128*mib))
+	s := newStore(t, oneConnection, oneGateway, memory(128*mib))
 	s.put("large", random(2*mib))
 
 	ctx, stop := context.WithCancel(t.Context())

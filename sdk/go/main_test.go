@@ -128,3 +128,6 @@ func (w *tripwire) Read(p []byte) (int, error) {
 	w.left -= n
 	return n, err
 }
+
+// oneGateway leaves a late call nowhere else to go.
+func oneGateway(c *keelhaul.Config) { c.Gateways, c.NoDiscovery = c.Gateways[:1], true }

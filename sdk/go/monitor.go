@@ -8,8 +8,9 @@ import (
 	"time"
 )
 
-// The pool judges its gateways by their pings. Small operations leave an ejected gateway at once, and
-// the connection is replaced only if that gateway is silent, stays slow or says that it is cut off.
+// The pool judges its gateways by their pings, which takes no call from any: one that is late gets a rival.
+// New calls avoid an ejected gateway at once, and the connection is replaced only if that gateway is silent,
+// stays slow or says that it is cut off.
 // The policy and its numbers are those of crates/client/src/pool/monitor.rs, which says what each trades.
 const (
 	lateLag      = 50 * time.Millisecond
@@ -161,12 +162,10 @@ func (p *pool) moveWork(now time.Time) {
 			c.usefulAt = now
 		}
 		dead := c.status == silent || now.Sub(c.usefulAt) >= settleTime
-		switch usable := c.State().Usable; {
-		case alternative && dead && !usable:
+		if alternative && dead && !c.State().Usable {
 			c.Close()
-		case alternative && c.status != good:
-			c.GiveUp(false)
 		}
+		p.moveStuckUploads(c, now)
 		if c.status >= slow && c.State().Usable {
 			p.grow(nil)
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/health"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/hedge"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
@@ -44,12 +45,11 @@ type operation struct {
 	onlyAsks           bool               // it is a put that will have no body
 	began              time.Time
 
-	stream     *mux.Stream  // the present attempt's
-	gateway    *gateway     // the last attempt's
-	lacking    *gateway     // the last that could not reach what this needs, since the last progress
-	stay       func()       // if the attempt has gone back to that one, ends the search for another
-	load       *health.Load // of its connection, while it is small and has no answer
-	failures   int          // since the last progress
+	try                    // the present attempt, or what is left of the last
+	opening    mux.Opening // its own
+	lacking    *gateway    // the last that could not reach what this needs, since the last progress
+	stay       func()      // if the attempt has gone back to that one, ends the search for another
+	failures   int         // since the last progress
 	clock      *mux.Clock
 	counted    *atomic.Int32 // the count of open transfers that includes its stream
 	isResumed  bool          // it is a download that has had a stream
@@ -57,8 +57,16 @@ type operation struct {
 	wasRekeyed bool
 	doubt      doubt
 
-	waitMs *uint32   // the field of request that says how long to wait for a write, or nil
-	opened time.Time // the last attempt
+	waitMs *uint32 // the field of request that says how long to wait for a write, or nil
+}
+
+// try is one attempt.
+type try struct {
+	stream  *mux.Stream // nil once it has ended
+	conn    *connection
+	gateway *gateway
+	load    *health.Load // of its connection, while it is small and has no answer
+	opened  time.Time
 }
 
 func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *pb.Request) *operation {
@@ -93,7 +101,11 @@ func (o *operation) open(opening mux.Opening) error {
 	isUndated := o.key != nil && len(o.key.Id) == 0
 	began, transfer := time.Now(), o.transfer()
 	conn, err := o.enqueue(opening, avoid, nil)
-	for since := time.Now(); err == nil && !o.stream.AwaitSlot(min(answerTime, time.Until(o.clock.Limit()))); {
+	patience := answerTime
+	if opening.Small {
+		patience = hedge.LeastDelay
+	}
+	for since := time.Now(); err == nil && !o.stream.AwaitSlot(min(patience, time.Until(o.clock.Limit()))); {
 		// A transfer only waits its turn while those that have the slots are moving.
 		if !opening.Small && o.client.pool.any(func(state mux.State) bool { return state.MovedAt.After(since) }) {
 			o.clock.Excuse(since)
@@ -107,6 +119,8 @@ func (o *operation) open(opening mux.Opening) error {
 		var spare *connection
 		if !hasRoom && !opening.Small && transfer != noTransfer && time.Since(began) >= settleTime {
 			spare = o.client.pool.spare(transfer)
+		} else if !hasRoom && opening.Small {
+			spare = o.client.pool.roomBeyond(avoid, conn.gateway)
 		}
 		if (isLate || hasRoom || (spare != nil && spare != conn)) && o.stream.Withdraw() {
 			if o.hangUp(false); isLate {
@@ -118,6 +132,9 @@ func (o *operation) open(opening mux.Opening) error {
 	if err == nil && transfer != noTransfer && o.counted == nil {
 		o.counted, _ = o.client.pool.spares.counts(transfer)
 		o.counted.Add(1)
+		if !opening.Small {
+			o.client.pool.spares.openedAt.Store(new(time.Now()))
+		}
 	}
 	if o.opened.Before(o.clock.WaitsUntil) { // the request was made before the wait for a slot
 		o.clock.Allow(time.Since(o.opened))
@@ -151,39 +168,47 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance, conn *connecti
 	if o.mustBind() && o.key.Generation == nil {
 		o.key.Generation = new(uint64(firstQuestion))
 	}
-	if o.opened = time.Now(); o.waitMs != nil {
+	if o.waitMs != nil {
 		wait := max(time.Until(o.clock.WaitsUntil), 0)
 		*o.waitMs = uint32((wait + time.Millisecond - 1).Milliseconds())
 	}
-	o.request.TimeLeftMs = o.timeLeftMs(o.request.GetPut() == nil || opening.Trailer != nil || o.onlyAsks)
+	opening.IsUpload = o.request.GetPut() != nil && opening.Trailer == nil && !o.onlyAsks
+	o.request.TimeLeftMs = o.timeLeftMs(!opening.IsUpload)
 	if opening.Request, err = proto.Marshal(o.request); err != nil {
 		return nil, impossible{fmt.Errorf("%w: %v", ErrInvalid, err)}
 	}
 	if len(opening.Request) > frame.MaxMessage {
 		return nil, impossible{fmt.Errorf("%w: its names and metadata are too long", ErrInvalid)}
 	}
-	opening.SettledForLess = avoid.lacking != nil && o.client.pool.isSlow(conn)
-	o.stream, o.gateway = conn.Open(o.ctx, opening), conn.gateway
-	if conn.gateway == avoid.lacking {
+	o.opening = opening
+	o.try = o.start(conn, opening)
+	if conn.gateway == avoid.lacking && o.step(mux.GoalAnswer) == hedge.None {
 		ctx, stay := context.WithDeadline(o.ctx, o.clock.Limit().Add(-answerTime))
 		o.stay = stay
 		go o.client.pool.leaveForAnother(ctx, o.stream, avoid, opening.Small)
 	}
+	return conn, nil
+}
+
+// start makes an attempt's stream.
+func (o *operation) start(conn *connection, opening mux.Opening) try {
+	t := try{conn: conn, gateway: conn.gateway, opened: time.Now()}
 	if o.isWrite() {
 		o.doubt.attempts++
 	}
 	if opening.Small {
-		o.load = conn.load
-		o.client.pool.beginSmall(conn, o.opened)
+		t.load = conn.load
+		t.load.Begin(t.opened)
 	}
-	return conn, nil
+	t.stream = conn.Open(o.ctx, opening)
+	return t
 }
 
-// stopTiming takes the present attempt out of its connection's load.
-func (o *operation) stopTiming() {
-	if o.load != nil {
-		o.load.End(o.opened, time.Now())
-		o.load = nil
+// stopTiming takes the attempt out of its connection's load.
+func (t *try) stopTiming() {
+	if t.load != nil {
+		t.load.End(t.opened, time.Now())
+		t.load = nil
 	}
 }
 
@@ -200,21 +225,27 @@ func (o *operation) timeLeftMs(isWhole bool) uint32 {
 	return uint32(min(max(left.Milliseconds(), 0)+1, math.MaxUint32))
 }
 
-// hangUp ends the present attempt. It no longer counts as in doubt if the gateway has turned it
-// down, or if too little of it was sent for it to take effect.
+// hangUp ends the present attempt.
 func (o *operation) hangUp(turnedDown bool) {
 	if o.stream == nil {
 		return
 	}
-	o.stopTiming()
 	o.stopSearching()
 	if o.counted != nil {
 		o.counted.Add(-1)
 		o.counted = nil
 	}
-	o.stream.Close()
-	open, end := o.stream.Sent()
-	o.stream = nil
+	o.end(&o.try, turnedDown)
+	o.opening = mux.Opening{}
+}
+
+// end closes an attempt's stream. It no longer counts as in doubt if the gateway has turned it
+// down, or if too little of it was sent for it to take effect.
+func (o *operation) end(t *try, turnedDown bool) {
+	t.stopTiming()
+	t.stream.Close()
+	open, end := t.stream.Sent()
+	t.stream = nil
 	if o.isWrite() && (turnedDown || !open || (!end && o.request.GetPut() != nil)) {
 		o.doubt.attempts--
 	}
@@ -384,6 +415,7 @@ func (o *operation) call(answer proto.Message) error {
 
 // await waits for the attempt's answer, and decodes it unless answer is nil.
 func (o *operation) await(answer proto.Message) error {
+	o.race(mux.GoalAnswer)
 	payload, err := o.stream.Answer()
 	if err != nil || answer == nil {
 		return err
@@ -402,6 +434,7 @@ func (o *operation) fetch(parse func([]byte) error) error {
 			o.client.memory.Join(holder)
 			defer o.client.memory.Leave(holder)
 		}
+		o.race(mux.GoalBlock)
 		var body []byte
 		for {
 			switch block, err := o.stream.Recv(); {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/health"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/hedge"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
@@ -52,6 +53,7 @@ type gateway struct {
 	failures  int
 	notBefore time.Time
 	cutOffAt  time.Time // when it was last dialled in search of a better connection, and was cut off
+	outrunAt  time.Time // when an attempt at it last lost a race by far
 	err       error     // why the last dial failed, if it did
 	health    health.Health
 }
@@ -91,8 +93,8 @@ type pool struct {
 	turns       turns
 	spares      spares
 	pulse       mux.Pulse
-	smallBegan  chan struct{} // wakes watchForStalls
-	clockOffset atomic.Int64  // the gateways' clock less ours, in milliseconds (O-2)
+	hedges      hedge.Hedges
+	clockOffset atomic.Int64 // the gateways' clock less ours, in milliseconds (O-2)
 
 	mu          sync.Mutex
 	gateways    []*gateway
@@ -107,7 +109,7 @@ type pool struct {
 }
 
 func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
-	p := &pool{config: config, roots: roots, socket: mux.Connect, memory: memory, unassigned: !config.NoDiscovery, dialled: make(chan struct{}), smallBegan: make(chan struct{}, 1)}
+	p := &pool{config: config, roots: roots, socket: mux.Connect, memory: memory, unassigned: !config.NoDiscovery, dialled: make(chan struct{})}
 	p.life, p.close = context.WithCancel(context.Background())
 	p.turns = make(turns, turnBurst)
 	p.learn(config.Gateways)
@@ -205,13 +207,6 @@ func (p *pool) leaveForAnother(ctx context.Context, stream *mux.Stream, avoid av
 	}
 }
 
-// isSlow reports whether c is late, and nothing worse.
-func (p *pool) isSlow(c *connection) bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return c.status == ejected || c.status == slow
-}
-
 // choose returns the best connection, if any, and whether a new one could be no better.
 func (p *pool) choose(avoid avoidance, small bool) (best *connection, ideal bool) {
 	type candidate struct {
@@ -220,8 +215,9 @@ func (p *pool) choose(avoid avoidance, small bool) (best *connection, ideal bool
 		cost              time.Duration
 	}
 	now, candidates := time.Now(), make([]candidate, 0, 8)
+	mayDetour := (small || avoid.last != nil) && slices.ContainsFunc(p.open, func(c *connection) bool { return c.isInTrouble(now) })
 	for _, c := range p.open {
-		if state := c.State(); state.Usable && c.spareFor == noTransfer {
+		if state := c.State(); state.Usable && (c.spareFor == noTransfer || (c.spareFor == detouring && mayDetour)) {
 			standing := 4 * int(c.status)
 			if c.gateway == avoid.last {
 				standing++
@@ -426,14 +422,13 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		worst.Retire()
 		// Stalled downloads would keep it open for ever. If its gateway is cut off, moveWork moves them.
 		if worst.gateway != g && worst.status != cutOff {
-			worst.GiveUp(true)
+			worst.GiveUpDownloads()
 		}
 	}
 	p.open, p.returnAt = append(p.open, added), nextReturn(now)
 	p.monitoring.Do(func() {
 		p.pulse.Beat()
 		go p.monitor()
-		go p.watchForStalls()
 		go p.askForGateways()
 		go p.turns.giveOut(p.life, p.delay)
 	})

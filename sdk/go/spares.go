@@ -1,12 +1,12 @@
 package keelhaul
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/health"
-	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
 )
 
 // Spare connections are for transfers that wait for slots whose holders may be waiting for them (P5.j).
@@ -19,12 +19,14 @@ const (
 	noTransfer transfer = iota
 	uploading
 	downloading
-	resuming // a download that has lost its stream
+	resuming  // a download that has lost its stream
+	detouring // no transfer, but what is late at the only gateway that the pool is connected to
 )
 
 type spares struct {
-	uploads, downloads atomic.Int32       // how many streams are open
-	dialling           [resuming + 1]bool // guarded by pool.mu
+	uploads, downloads atomic.Int32              // how many streams are open
+	openedAt           atomic.Pointer[time.Time] // when one that is not small last got a slot
+	dialling           [detouring + 1]bool       // guarded by pool.mu
 }
 
 // counts returns how many streams are open in the direction of t, and in the other.
@@ -50,7 +52,9 @@ func (o *operation) transfer() transfer {
 // spare returns the spare for t, if there is one. If not, it may dial, so that the next answer is another.
 func (p *pool) spare(t transfer) *connection {
 	_, opposite := p.spares.counts(t)
-	isStuck := opposite.Load() > 0 && !p.any(func(state mux.State) bool { return time.Since(state.MovedAt) < settleTime })
+	// Transfers that move say nothing: one of them may go on for ever beside those that wait for each other.
+	openedAt := p.spares.openedAt.Load()
+	isStuck := opposite.Load() > 0 && (openedAt == nil || time.Since(*openedAt) >= settleTime)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if i := slices.IndexFunc(p.open, func(c *connection) bool { return c.spareFor == t && c.status == good && c.State().Usable }); i >= 0 {
@@ -71,8 +75,12 @@ func (p *pool) keepSpare(t transfer, g *gateway) {
 		p.spares.dialling[t] = false
 	}()
 	conn, welcome, err := p.connect(g.address, encode(p.hello()))
+	if err == nil && t == detouring && welcome.CutOff {
+		conn.Close()
+		err = errNoAnswer
+	}
 	if err != nil {
-		waitFor(p.life, time.After(settleTime))
+		waitFor(p.life, time.After(settleTime+rand.N(settleTime)))
 		return
 	}
 	now := time.Now()
@@ -82,7 +90,8 @@ func (p *pool) keepSpare(t transfer, g *gateway) {
 	p.mu.Unlock()
 	go p.supervise(added)
 	for waitFor(p.life, time.After(settleTime)) {
-		if state := conn.State(); !state.Usable || state.Streams == 0 {
+		isYoung := t == detouring && time.Since(now) < 5*settleTime
+		if state := conn.State(); !state.Usable || (state.Streams == 0 && !isYoung) {
 			break
 		}
 	}

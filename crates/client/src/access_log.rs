@@ -28,6 +28,6 @@ impl Client {
     /// Has a bucket's access log record a request that a proxy has refused by itself.
     pub async fn report_refusal(&self, report: ReportRefusal) -> Result<()> {
         let request = |_| Request::ReportRefusal(report.clone());
-        Operation::read(self).call(request, Reply::Answer, |_| None).await
+        Operation::report(self).call(request, Reply::Answer, |_| None).await
     }
 }

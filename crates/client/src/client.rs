@@ -10,6 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::download::Downloads;
+use crate::hedge::Hedges;
 use crate::pool::Pool;
 use crate::retry::{Limits, Retry, SharedBudget};
 use crate::{Config, Error, Key, Observer, Result, memory};
@@ -44,6 +45,7 @@ pub(crate) struct Shared {
     pub(crate) downloads: Arc<Downloads>,
     pub(crate) release_after: Option<Duration>,
     pub(crate) retry_budget: SharedBudget,
+    pub(crate) hedges: Hedges,
     /// Stops the background work when it is dropped.
     _tasks: JoinSet<()>,
 }
@@ -108,6 +110,7 @@ impl Builder {
             downloads,
             release_after,
             retry_budget: SharedBudget::new(),
+            hedges: Hedges::new(),
             _tasks: tasks,
         };
         let limits = Limits { timeout: config.timeout, deadline: None };

@@ -6,6 +6,7 @@
 
 use keelhaul_model::ErrorKind;
 use keelhaul_model::object::request::Operation as Request;
+use keelhaul_mux::ClientStream;
 
 use crate::Key;
 use crate::error::{Error, Fault};
@@ -27,18 +28,34 @@ pub(crate) struct Doubt {
 pub(crate) struct NoEffect(());
 
 impl NoEffect {
-    /// The gateway has said so (O-12).
-    pub(crate) fn by_answer(fault: &Fault) -> Option<Self> {
+    /// The gateway has said so (O-12). Or the attempt is a `put`, which this cancels, and that was before
+    /// its end mark had left (O-22). No other write needs an end mark, so no other can be taken back.
+    pub(crate) fn of_attempt(fault: &Fault, put: Option<&ClientStream>) -> Option<Self> {
         use keelhaul_model::Outcome::{Failed, Refused};
-        matches!(fault, Fault::Answered(error) if matches!(error.outcome(), Refused | Failed))
-            .then_some(Self(()))
+        if matches!(fault, Fault::Answered(error) if matches!(error.outcome(), Refused | Failed)) {
+            return Some(Self(()));
+        }
+        put.inspect(|stream| stream.cancel()).filter(|stream| !stream.end_sent()).map(|_| Self(()))
     }
 
-    /// Cancels a put's stream, and looks whether that was before its end mark had left (O-22). No
-    /// other write needs an end mark, so no other can be taken back.
-    pub(crate) fn by_cancelling_put(stream: &keelhaul_mux::ClientStream) -> Option<Self> {
-        stream.cancel();
-        (!stream.end_sent()).then_some(Self(()))
+    /// It is a read, or a write that is bound to no bucket (O-72).
+    pub(crate) fn of_question() -> Self {
+        Self(())
+    }
+}
+
+/// Whether `fault` is the result of a write's key, which any other attempt will meet too (O-17).
+pub(crate) fn is_result(fault: &Fault, is_set: bool) -> bool {
+    use ErrorKind as Kind;
+    let Fault::Answered(error) = fault else { return false };
+    match error.kind {
+        // Of all writes, only a copy or a set can end with `NotFound`.
+        Kind::KeyReused | Kind::ConditionFailed | Kind::NotFound => true,
+        Kind::BucketExists | Kind::BucketNotEmpty => true,
+        Kind::VersionGone => is_set,
+        Kind::BucketNotFound => error.found_nothing,
+        Kind::Forbidden => error.locked,
+        _ => false,
     }
 }
 
@@ -69,6 +86,11 @@ impl Doubt {
         self.attempts += 1;
     }
 
+    /// So many of an attempt's rivals are not known to have had no effect.
+    pub(crate) fn add_rivals(&mut self, count: u32) {
+        self.attempts += count;
+    }
+
     pub(crate) fn clear_attempt(&mut self, _: NoEffect) {
         self.attempts -= 1;
     }
@@ -97,12 +119,7 @@ impl Doubt {
         match fault {
             Fault::Answered(error) => match error.kind {
                 Kind::KeyReused if self.body_may_change => Word::Never,
-                // Of all writes, only a copy or a set can end with `NotFound`.
-                Kind::KeyReused | Kind::ConditionFailed | Kind::NotFound => Word::Result,
-                Kind::VersionGone if self.is_set => Word::Result,
-                Kind::BucketExists | Kind::BucketNotEmpty => Word::Result,
-                Kind::BucketNotFound if error.found_nothing => Word::Result,
-                Kind::Forbidden if error.locked => Word::Result,
+                _ if is_result(fault, self.is_set) => Word::Result,
                 // The key's result is looked for before any of these is given.
                 Kind::UploadNotFound => Word::Never,
                 // There is a bucket, and another call with the key may go on in it.

@@ -179,6 +179,11 @@ impl Fault {
         }
     }
 
+    /// Whether the gateway has said that no other attempt would do better.
+    pub(crate) fn is_final(&self) -> bool {
+        matches!(self, Self::Answered(error) if error.outcome() == model::Outcome::Failed)
+    }
+
     /// Whether the gateway has gone or is going, which says nothing against the request.
     pub(crate) fn has_lost_gateway(&self) -> bool {
         matches!(self, Self::Lost(_)) || self.kind() == ErrorKind::Draining

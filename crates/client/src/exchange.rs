@@ -1,30 +1,37 @@
 //! One attempt's stream, and the account of it that an observer gets.
 
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::task::{Context, Wake, Waker};
 use std::time::Instant;
 
 use bytes::Bytes;
-use keelhaul_model::{ErrorKind, Outcome};
-use keelhaul_mux::{Block, ClientStream, Repeatable};
+use futures::FutureExt;
+use keelhaul_model::ErrorKind;
+use keelhaul_mux::{Block, ClientStream};
 
 use crate::doubt::NoEffect;
 use crate::error::Fault;
+use crate::first_frame::FirstFrame;
+use crate::hedge::Entrant;
 use crate::pool::{Link, Outstanding, Presence};
-use crate::{Attempt, AttemptOutcome, Key, Observer};
+use crate::{Attempt, AttemptOutcome, Client, Key, Observer};
 
 /// An open stream. Dropping it cancels the attempt.
 pub(crate) struct Exchange {
     pub(crate) stream: ClientStream,
     pub(crate) gateway: Arc<str>,
+    link: Weak<Link>,
+    pub(crate) began: tokio::time::Instant,
+    /// There is one if the attempt may have rivals. Dropping it cancels those.
+    pub(crate) entrant: Option<Box<Entrant>>,
     /// As far as is known.
     pub(crate) is_small: bool,
     /// This is a write, and all that it needs to take effect has been handed to the connection.
     ended_write: bool,
     /// Set while this counts as a small operation that waits for its answer.
     outstanding: Option<Outstanding>,
-    _presence: Option<Presence>,
+    presence: Option<Presence>,
     trace: Option<Box<Trace>>,
 }
 
@@ -37,26 +44,60 @@ struct Trace {
 impl Exchange {
     pub(crate) fn new(
         stream: ClientStream,
-        link: &Link,
-        outstanding: Option<Outstanding>,
+        link: &Arc<Link>,
+        is_small: bool,
         presence: Option<Presence>,
     ) -> Self {
+        let began = tokio::time::Instant::now();
         Self {
             stream,
             gateway: link.gateway.clone(),
-            is_small: outstanding.is_some(),
+            link: Arc::downgrade(link),
+            began,
+            entrant: None,
+            is_small,
             ended_write: false,
-            outstanding,
-            _presence: presence,
+            outstanding: is_small.then(|| link.begin_small(began)),
+            presence,
             trace: None,
         }
     }
 
+    /// Another attempt like this one, which sends `frame`, if `link` has a slot for it at once.
+    pub(crate) fn rival(
+        &self,
+        link: &Arc<Link>,
+        frame: &FirstFrame,
+        limit: tokio::time::Instant,
+    ) -> Option<Self> {
+        let started = Instant::now();
+        let stream = link.open(|| frame.again(limit), self.is_small).now_or_never()?.ok()?;
+        tracing::debug!(late = %self.gateway, gateway = %link.gateway, "a rival attempt began");
+        let mut rival = Self::new(stream, link, self.is_small, self.presence.clone());
+        if let Some(Trace { observer, attempt }) = self.trace.as_deref() {
+            rival.trace(observer.clone(), link, attempt.request_id, attempt.key.clone(), started);
+        }
+        rival.count_sent(&frame.body);
+        if self.ended_write {
+            rival.mark_ended(started);
+        }
+        Some(rival)
+    }
+
+    pub(crate) fn link(&self) -> Option<Arc<Link>> {
+        self.link.upgrade()
+    }
+
+    /// Whether it may only be waiting behind this client's own bytes, to which a rival would add.
+    pub(crate) fn waits_its_turn(&self, client: &Client) -> bool {
+        self.link().is_some_and(|link| client.pool().is_queued(&link, &self.stream.place()))
+    }
+
     /// A download's head has come. How long the rest takes is up to its reader.
     pub(crate) fn begin_body(&mut self, is_small: bool) {
-        (self.outstanding, self.is_small) = (None, is_small);
+        (self.outstanding, self.entrant, self.is_small) = (None, None, is_small);
         if !is_small {
-            self.stream.set_repeatable(Repeatable::Download);
+            self.stream.set_repeatable();
         }
     }
 
@@ -126,9 +167,9 @@ impl Exchange {
     /// Ends the attempt. `proof` is there if it is a write that had no effect.
     pub(crate) fn fail(mut self, fault: &Fault, proof: Option<&NoEffect>) {
         self.stream.cancel();
-        let is_final =
-            matches!(fault, Fault::Answered(error) if error.outcome() == Outcome::Failed);
-        if let Some(outstanding) = self.outstanding.take().filter(|_| !is_final) {
+        // One that the client has cancelled counts for as long as it has taken.
+        let is_in_vain = !fault.is_final() && !matches!(fault, Fault::Fatal(it) if it.kind() == ErrorKind::Cancelled);
+        if let Some(outstanding) = self.outstanding.take().filter(|_| is_in_vain) {
             outstanding.was_in_vain();
         }
         let is_unknown = self.ended_write && proof.is_none();

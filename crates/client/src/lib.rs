@@ -46,6 +46,8 @@ mod doubt;
 mod download;
 mod error;
 mod exchange;
+mod first_frame;
+mod hedge;
 mod keep_old;
 mod key;
 mod memory;

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use futures::future::OptionFuture;
 use keelhaul_model::limits::{FIRST_QUESTION, SECOND_QUESTION};
 use keelhaul_model::object::{IdempotencyKey, Request, request};
-use keelhaul_model::{ErrorKind, time_left};
-use keelhaul_mux::{Block, Credit, MAX_MESSAGE, Open, Place, Repeatable};
+use keelhaul_model::ErrorKind;
+use keelhaul_mux::{Block, MAX_MESSAGE, Place};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::time::{sleep_until, timeout_at};
@@ -18,6 +18,8 @@ use tokio::time::{sleep_until, timeout_at};
 use crate::doubt::{Doubt, NoEffect};
 use crate::error::{Error, Fault, Result};
 use crate::exchange::Exchange;
+use crate::first_frame::{FirstFrame, bind_to_no_bucket};
+use crate::hedge::{Entrant, Goal, LEAST_DELAY, Step};
 use crate::pool::{Link, Route, Transfer};
 use crate::retry::Retry;
 use crate::timing::ANSWER_TIME;
@@ -50,6 +52,8 @@ pub(crate) struct Operation {
 
 enum Effect {
     Read,
+    /// It changes nothing, but each attempt leaves a trace, so none is made without need.
+    Report,
     /// A write that has no key, since it may safely be made twice.
     Change,
     /// A write whose key will be dated by the gateway that takes its first attempt. A date from
@@ -70,6 +74,8 @@ pub(crate) struct Opening {
     pub(crate) is_small: bool,
     /// No body will follow, though the stream is not ended.
     pub(crate) only_asks: bool,
+    /// The answer's body is a document.
+    pub(crate) is_page: bool,
 }
 
 impl Opening {
@@ -100,6 +106,10 @@ impl Wait {
 impl Operation {
     pub(crate) fn read(client: &Client) -> Self {
         Self::new(client, Effect::Read)
+    }
+
+    pub(crate) fn report(client: &Client) -> Self {
+        Self::new(client, Effect::Report)
     }
 
     /// A read that may wait for a write.
@@ -208,18 +218,13 @@ impl Operation {
 
         tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %link.gateway, "an attempt began");
         self.has_gone_back = self.lacking.as_ref() == Some(&link.gateway);
-        // A retry that has chosen a slow gateway must not be taken from it for being slow.
-        let has_settled_for_less = self.lacking.is_some() && link.is_slow();
-        if opening.is_small && !has_settled_for_less {
-            stream.set_repeatable(Repeatable::Small);
-        } else if opening.is_small || opening.expects_body {
-            stream.set_repeatable(Repeatable::Download);
+        if opening.expects_body && !opening.is_small {
+            stream.set_repeatable();
         }
         self.place = stream.place();
         let key = self.key().cloned().or_else(|| frame.dated.lock().take());
-        let outstanding = opening.is_small.then(|| self.client.pool().begin_small(&link));
-        let presence = transfer.map(|it| self.client.pool().count_open(it));
-        let mut exchange = Exchange::new(stream, &link, outstanding, presence);
+        let presence = transfer.map(|it| self.client.pool().count_open(it, opening.is_small));
+        let mut exchange = Exchange::new(stream, &link, opening.is_small, presence);
         if let Some(observer) = self.client.observer.clone() {
             exchange.trace(observer, &link, self.id, key.clone(), started);
         }
@@ -227,14 +232,46 @@ impl Operation {
             key.begin_call();
             self.effect = Effect::Write(key);
         }
-        if !matches!(self.effect, Effect::Read) {
+        if !matches!(self.effect, Effect::Read | Effect::Report) {
             self.doubt.begin_attempt();
             exchange.count_sent(&opening.body);
             if opening.end.is_some() || !self.is_put {
                 exchange.mark_ended(started);
             }
         }
+        if let Some(step) = self.hedged_step(&opening).filter(|_| frame.is_whole) {
+            let entrant = Entrant::new(frame, step, self.retry.limit(), self.lacking.clone());
+            (exchange.entrant, self.has_gone_back) = (Some(entrant), false);
+        }
         Ok(exchange)
+    }
+
+    /// What kind of call this is, if it is one whose attempts may race.
+    fn hedged_step(&self, opening: &Opening) -> Option<Step> {
+        match self.effect {
+            _ if !opening.is_small => None,
+            Effect::Read if opening.is_page => Some(Step::Page),
+            Effect::Read => Some(Step::Read),
+            Effect::Write(_) => Some(Step::Write),
+            // With no key to make them one, a rival could take effect after a later change.
+            Effect::Change | Effect::Undated(_) | Effect::Report => None,
+        }
+    }
+
+    /// Waits for an attempt's `goal`. The exchange is afterwards that of the attempt which has answered.
+    pub(crate) async fn race(
+        &mut self,
+        exchange: &mut Exchange,
+        goal: Goal,
+    ) -> Result<Option<Bytes>, Fault> {
+        let reply = self.wait("an answer", exchange.race(&self.client, goal)).await;
+        self.place = exchange.stream.place();
+        reply
+    }
+
+    /// A download goes on in `winner`, which has outrun its last stream.
+    pub(crate) fn go_on_in(&mut self, winner: &Exchange) {
+        (self.place, self.has_gone_back) = (winner.stream.place(), false);
     }
 
     fn first_frame(
@@ -247,26 +284,35 @@ impl Operation {
         }
         // What is not known yet is as long as it can be.
         let key = match &self.effect {
-            Effect::Read | Effect::Change => None,
+            Effect::Read | Effect::Report | Effect::Change => None,
             Effect::Undated(id) => Some(Key::dated(*id, u64::MAX, Some(u64::MAX)).to_wire()),
             Effect::Write(key) => Some(key.to_wire()),
         };
         let mut operation = request(key);
-        if self.key().is_some_and(Key::needs_binding) {
-            let question = if self.asks_again { SECOND_QUESTION } else { FIRST_QUESTION };
-            bind_to_no_bucket(&mut operation, question);
-        }
+        let question = if self.asks_again { SECOND_QUESTION } else { FIRST_QUESTION };
+        let is_question =
+            self.key().is_some_and(Key::needs_binding) && bind_to_no_bucket(&mut operation, question);
         self.doubt.note_request(&operation);
-        let via = self.client.proxied.as_ref().map(|it| it.forward());
-        let request =
-            Request { id: self.id, time_left_ms: u32::MAX, via, operation: Some(operation) };
-        if request.encoded_len() > MAX_MESSAGE {
+        let frame = FirstFrame {
+            undated: if let Effect::Undated(id) = self.effect { Some(id) } else { None },
+            is_question,
+            ..self.frame_for(operation, opening)
+        };
+        if frame.request.lock().encoded_len() > MAX_MESSAGE {
             let reason = "the name, key or metadata is too long";
             return Err(Fault::Impossible(Error::new(ErrorKind::Invalid, reason)));
         }
-        Ok(Arc::new(FirstFrame {
+        Ok(Arc::new(frame))
+    }
+
+    /// The frame for a request that has no key to be dated or bound.
+    pub(crate) fn frame_for(&self, operation: request::Operation, opening: &Opening) -> FirstFrame {
+        let via = self.client.proxied.as_ref().map(|it| it.forward());
+        let request =
+            Request { id: self.id, time_left_ms: u32::MAX, via, operation: Some(operation) };
+        FirstFrame {
             request: request.into(),
-            undated: if let Effect::Undated(id) = self.effect { Some(id) } else { None },
+            undated: None,
             dated: Mutex::default(),
             timeout: self.retry.timeout(),
             body: opening.body.clone(),
@@ -274,7 +320,8 @@ impl Operation {
             is_whole: opening.end.is_some() || opening.only_asks,
             expects_body: opening.expects_body,
             read_ahead: self.client.read_ahead,
-        }))
+            is_question: false,
+        }
     }
 
     /// Waits for something that the gateway owes us, for as long as the operation may. The time does
@@ -296,6 +343,19 @@ impl Operation {
             if limit <= tokio::time::Instant::now() {
                 return Err(timed_out(what).into());
             }
+        }
+    }
+
+    /// Gives `future` the time within which nothing is late.
+    pub(crate) async fn wait_briefly<T>(&self, future: impl Future<Output = T>) -> Option<T> {
+        // The clock is read only if there is a wait.
+        let brief = async {
+            sleep_until(self.retry.limit().min(tokio::time::Instant::now() + LEAST_DELAY / 2)).await;
+        };
+        tokio::select! {
+            biased;
+            output = future => Some(output),
+            () = brief => None,
         }
     }
 
@@ -343,6 +403,7 @@ impl Operation {
         } else if is_lost && let Some(at) = self.place.moved_at() {
             self.retry.was_queued(at);
         }
+        let was_left = exchange.link().is_some_and(|link| link.is_in_trouble());
         let is_transfer = !exchange.is_small && self.retry.waits_until.is_none();
         if is_lost {
             exchange.stream.cancel_to_repeat();
@@ -379,7 +440,7 @@ impl Operation {
                 .await;
         }
         // A lost connection is replaced by the pool, which knows better where to go.
-        self.avoid = (!is_lost).then_some(gateway);
+        self.avoid = (!is_lost || was_left).then_some(gateway);
         let waited = self.retry.wait(fault, &self.client.shared.retry_budget).await;
         waited.map_err(|fault| self.give_up(fault))?;
         if is_transfer && (is_lost || lacks) {
@@ -390,12 +451,12 @@ impl Operation {
     }
 
     /// Ends a failed attempt, for a caller that has its own reason to make another.
-    pub(crate) fn end_attempt(&mut self, exchange: Exchange, fault: &Fault) {
+    pub(crate) fn end_attempt(&mut self, mut exchange: Exchange, fault: &Fault) {
         tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %exchange.gateway, ?fault, "an attempt failed");
+        self.doubt.add_rivals(exchange.entrant.as_mut().map_or(0, |it| it.end_and_count()));
         let proof = match self.effect {
-            Effect::Read => None,
-            _ => NoEffect::by_answer(fault)
-                .or_else(|| self.is_put.then(|| NoEffect::by_cancelling_put(&exchange.stream))?),
+            Effect::Read | Effect::Report => None,
+            _ => NoEffect::of_attempt(fault, self.is_put.then_some(&exchange.stream)),
         };
         exchange.fail(fault, proof.as_ref());
         proof.into_iter().for_each(|proof| self.doubt.clear_attempt(proof));
@@ -408,80 +469,6 @@ impl Operation {
 
     pub(crate) fn key(&self) -> Option<&Key> {
         if let Effect::Write(key) = &self.effect { Some(key) } else { None }
-    }
-}
-
-/// An attempt's OPEN, but for what depends on its connection and on when it leaves.
-struct FirstFrame {
-    request: Mutex<Request>,
-    /// The id of a key that is yet to be made. It is dated as the frame leaves, since a wait for a slot
-    /// may be longer than a key lasts.
-    undated: Option<[u8; 16]>,
-    /// That key, once it has been made.
-    dated: Mutex<Option<Key>>,
-    timeout: Duration,
-    body: Vec<Block>,
-    end: Option<Bytes>,
-    /// Nothing will be sent after it.
-    is_whole: bool,
-    expects_body: bool,
-    read_ahead: Option<u32>,
-}
-
-impl FirstFrame {
-    fn on(&self, link: &Link, limit: tokio::time::Instant) -> Open {
-        let mut request = self.request.lock();
-        if let (Some(id), Some(key)) = (self.undated, request.operation.as_mut().and_then(key_of)) {
-            *key = self.dated.lock().insert(link.make_key(id, Instant::now())).to_wire();
-        }
-        // While a body is still to be sent, its progress restarts the clock (O-75).
-        let time_left = limit.saturating_duration_since(tokio::time::Instant::now());
-        request.time_left_ms =
-            time_left::encode(if self.is_whole { time_left } else { self.timeout });
-        Open {
-            request: request.encode_to_vec().into(),
-            body: self.body.clone(),
-            end: self.end.clone(),
-            credit: match self.expects_body {
-                true => self.read_ahead.map_or(Credit::Window, Credit::Within),
-                false => Credit::None,
-            },
-        }
-    }
-}
-
-/// Keeps a write of an object from taking effect, so that it only gets its key's result, or else its
-/// bucket's generation (O-72). A request that names an upload needs no binding, since that ends with
-/// its bucket.
-fn bind_to_no_bucket(operation: &mut request::Operation, question: u64) {
-    use request::Operation as Kind;
-    let key = match operation {
-        Kind::Put(it) if it.part.is_none() => &mut it.key,
-        Kind::Delete(it) => &mut it.key,
-        Kind::Copy(it) => &mut it.key,
-        Kind::Set(it) => &mut it.key,
-        Kind::RemoveVersion(it) => &mut it.key,
-        Kind::CreateMultipart(it) => &mut it.key,
-        _ => return,
-    };
-    key.iter_mut().for_each(|key| key.generation = Some(question));
-}
-
-/// A write that is missing here has a key from the far future, which every gateway refuses (O-16).
-fn key_of(operation: &mut request::Operation) -> Option<&mut IdempotencyKey> {
-    use request::Operation as Kind;
-    match operation {
-        Kind::Put(it) => it.key.as_mut(),
-        Kind::Delete(it) => it.key.as_mut(),
-        Kind::Copy(it) => it.key.as_mut(),
-        Kind::Set(it) => it.key.as_mut(),
-        Kind::RemoveVersion(it) => it.key.as_mut(),
-        Kind::CreateBucket(it) => it.key.as_mut(),
-        Kind::DeleteBucket(it) => it.key.as_mut(),
-        Kind::CreateMultipart(it) => it.key.as_mut(),
-        Kind::CompleteMultipart(it) => it.key.as_mut(),
-        Kind::AbortMultipart(it) => it.key.as_mut(),
-        _ => None,
     }
 }
 

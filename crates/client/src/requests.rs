@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::error::{Fault, Result};
 use crate::exchange::Exchange;
+use crate::hedge::Goal;
 use crate::operation::{Opening, Operation};
 use crate::timing::ANSWER_TIME;
 use crate::{
@@ -307,12 +308,17 @@ impl Operation {
     ) -> Result<T> {
         let mut furthest = 0;
         loop {
-            let opening = Opening::without_body(reply == Reply::Body, reply != Reply::SlowAnswer);
+            let is_page = reply == Reply::Body;
+            let opening =
+                Opening { is_page, ..Opening::without_body(is_page, reply != Reply::SlowAnswer) };
             let mut exchange = self.open(&request, opening).await?;
             let bytes = match reply {
-                Reply::Answer => self.wait("an answer", exchange.stream.answer()).await,
+                Reply::Answer => self.race(&mut exchange, Goal::Answer).await.map(Option::unwrap_or_default),
                 Reply::SlowAnswer => self.slow_answer(&exchange, &mut furthest).await,
-                Reply::Body => self.wait("an answer", read_document(&exchange)).await,
+                Reply::Body => match self.race(&mut exchange, Goal::Head).await {
+                    Ok(_) => self.wait("an answer", read_document(&exchange)).await,
+                    Err(fault) => Err(fault),
+                },
             };
             match bytes.and_then(|bytes| parse(bytes, &mut exchange)) {
                 Ok(result) => {

@@ -18,7 +18,7 @@ use crate::driver::Driver;
 use crate::local::LocalAddress;
 use crate::socket::Socket;
 use crate::state::{Shared, Signals};
-use crate::{ClientStream, Config, Error, Loss, Open, Repeatable, task};
+use crate::{ClientStream, Config, Error, Loss, Open, task};
 
 /// What the dialling side is charged for an open stream's state.
 const STREAM_BYTES: u64 = 1024;
@@ -223,11 +223,6 @@ impl Connection {
         self.shared().with(|state| state.liveness.silence(Instant::now()))
     }
 
-    /// How long it is since the server was last heard.
-    pub fn unheard_for(&self) -> Duration {
-        self.shared().with(|state| state.liveness.heard_at.elapsed())
-    }
-
     /// Pings the server at once, unless a ping is unanswered.
     pub fn ping(&self) {
         self.shared().with(|state| state.ping_at_once());
@@ -265,10 +260,10 @@ impl Connection {
         self.shared().with(|state| state.wire().is_cut_off())
     }
 
-    /// Cancels the streams that are at least as cheap to repeat as `which`. To their holders it
-    /// looks as if the connection was lost. Small bodies are left to finish while they are moving.
-    pub fn give_up(&self, which: Repeatable) {
-        self.shared().with(|state| state.give_up(which));
+    /// Cancels the streams that are [repeatable](ClientStream::set_repeatable). To their holders it looks
+    /// as if the connection was lost.
+    pub fn give_up(&self) {
+        self.shared().with(|state| state.give_up());
     }
 
     /// The connection's credit ledger.

@@ -46,7 +46,7 @@ pub use keelhaul_tls as tls;
 pub use keelhaul_wire::{BLOCK_SIZE, Balance, Code, MAX_MESSAGE, MAX_NOTE, Outcome, Violation};
 pub use listen::{Admitted, Hello, Server, Service};
 pub use local::{LocalAddress, LocalListener};
-pub use open::{Credit, Open, Repeatable};
+pub use open::{Credit, Open};
 pub use probe::Probe;
 pub use small_unordered::SmallUnordered;
 pub use snapshot::{ConnectionSnapshot, Label, StreamSnapshot};

@@ -39,12 +39,3 @@ pub enum Credit {
     /// reads count against the client that they are for.
     Exactly(Lease),
 }
-
-/// What it costs to cancel a stream and repeat its request on another connection. Cheaper is less.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Repeatable {
-    /// One round trip.
-    Small,
-    /// That, and whatever has been read ahead.
-    Download,
-}

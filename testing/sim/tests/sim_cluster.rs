@@ -92,6 +92,21 @@ fn p1_h_restarts_in_turn_cost_no_pass_and_hasty_ones_hide_no_loss() {
     });
 }
 
+#[test]
+fn o_80_a_gateway_that_half_works_delays_no_call_and_no_write_takes_effect_twice() {
+    build_checker();
+    let run = |seed: u64| {
+        let arguments = ["history", &seed.to_string(), "--only-grey"];
+        report(&Command::new(PROGRAM).args(arguments).output().expect("the simulator"))
+    };
+    let mut races = [("race: put", 0), ("race: delete", 0), ("race: with a condition", 0)];
+    for_each_seed(0..4, 2, run, |seed, report| {
+        assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
+        races.iter_mut().for_each(|(it, count)| *count += report["counts"][*it].as_u64().unwrap_or(0));
+    });
+    assert!(races.iter().all(|(_, count)| *count > 0), "{races:?}");
+}
+
 /// Runs the first `seeds` on every core, as `make sim` does.
 fn require_run(flag: &str, seeds: u32) {
     let mut command = Command::new(PROGRAM);

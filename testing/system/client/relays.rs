@@ -5,10 +5,13 @@ use keelhaul_client::Download;
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::{Cluster, MIB, random_bytes};
 
+async fn with_slots(slots: u32) -> Farm {
+    let cluster = Cluster::builder().set(&format!("gateway.max_streams={slots}")).serve();
+    Farm::on(cluster, |config| config.connections = 1).await
+}
+
 /// With `download_first`, downloads take every slot. Otherwise uploads do.
-async fn relay_all(tasks: usize, download_first: bool) {
-    let cluster = Cluster::builder().set("gateway.max_streams=2").serve();
-    let farm = &Farm::on(cluster, |config| config.connections = 1).await;
+async fn relay_all(farm: &Farm, tasks: usize, download_first: bool) {
     let master = &random_bytes(1, 4 * MIB);
     farm.put("master", master).await;
     let slow = farm.client.with_read_ahead(256 << 10);
@@ -35,10 +38,28 @@ async fn relay_all(tasks: usize, download_first: bool) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_j_uploads_pass_the_downloads_that_wait_for_them() {
-    relay_all(7, true).await;
+    relay_all(&with_slots(2).await, 7, true).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_j_downloads_pass_the_uploads_that_wait_for_them() {
-    relay_all(2, false).await;
+    relay_all(&with_slots(2).await, 2, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_j_uploads_pass_them_beside_a_transfer_that_keeps_moving() {
+    let farm = with_slots(3).await;
+    let mut recording = farm.client.upload(BUCKET, "recording", None, Default::default());
+    let mut record = async || recording.write(random_bytes(2, 2 * MIB)).await.unwrap();
+    record().await;
+    let keep_recording = async {
+        loop {
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            record().await;
+        }
+    };
+    tokio::select! {
+        () = relay_all(&farm, 3, true) => {}
+        () = keep_recording => {}
+    }
 }

@@ -61,6 +61,11 @@ impl Inflow {
         slot.exchange.take()
     }
 
+    /// Looks at the stream's exchange, if there is one.
+    pub(super) fn with<T>(&self, look: impl FnOnce(&Exchange) -> T) -> Option<T> {
+        self.0.lock().exchange.as_ref().map(look)
+    }
+
     pub(super) fn has_block(&self) -> bool {
         self.0.lock().exchange.as_ref().is_some_and(|it| it.stream.unread() > 0)
     }

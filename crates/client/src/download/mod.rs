@@ -4,6 +4,7 @@ mod cursor;
 mod file;
 mod follow;
 mod inflow;
+mod overtake;
 mod ranges;
 mod reclaim;
 mod stand_in;
@@ -31,6 +32,7 @@ pub use self::stand_in::KeptVersion;
 use self::stand_in::{KnownBy, stand_in};
 use crate::error::Fault;
 use crate::exchange::Exchange;
+use crate::hedge::Goal;
 use crate::operation::{Opening, Operation, Wait};
 use crate::{Client, Condition, Error, GetOptions, ObjectInfo, Range, Result};
 
@@ -175,7 +177,12 @@ impl Download {
     /// The next block's bytes, or `None` if the download has no stream.
     async fn receive(&mut self) -> Result<Option<Chunk>, Fault> {
         let arrival = poll_fn(|cx| self.inflow.poll(cx));
-        let block = match self.fetcher.operation.wait("the next bytes", arrival).await? {
+        let arrival = match self.fetcher.operation.wait_briefly(arrival).await {
+            Some(arrival) => arrival,
+            // Boxed, so that the many downloads that never wait long do not carry room for it.
+            None => Box::pin(self.wait_or_move()).await,
+        };
+        let block = match arrival? {
             Arrival::Block(block) => block,
             Arrival::Answer(_) => return Err(EARLY_END),
             Arrival::NoStream => return Ok(None),
@@ -187,11 +194,7 @@ impl Download {
     /// Opens a new stream for the rest, after a `fault` or after the reclaiming task has taken the old one.
     async fn resume(&mut self, fault: Option<Fault>) -> Result<()> {
         self.inflow.recover(&mut self.fetcher.operation, fault).await?;
-        let options = GetOptions {
-            range: Some(Range::Bounded(self.cursor.rest())),
-            version: Some(self.cursor.object.version),
-            ..GetOptions::default()
-        };
+        let options = self.options_for_rest();
         let is_small =
             self.fetcher.operation.client.read_ahead.is_none() && self.remaining() <= SMALL_BYTES;
         let accept = |start| self.cursor.resume(&start);
@@ -199,6 +202,14 @@ impl Download {
             self.fetcher.open(&options, Wait::new(options.wait), is_small, accept).await?;
         self.inflow.set(exchange);
         Ok(())
+    }
+
+    fn options_for_rest(&self) -> GetOptions {
+        GetOptions {
+            range: Some(Range::Bounded(self.cursor.rest())),
+            version: Some(self.cursor.object.version),
+            ..GetOptions::default()
+        }
     }
 
     /// Once every byte is verified, the gateway's last word could add nothing.
@@ -237,24 +248,13 @@ impl Fetcher {
     ) -> Result<(Exchange, T)> {
         let Self { operation, bucket, name } = self;
         let uncached = operation.client.is_uncached;
-        let request = |_| {
-            request::Operation::Get(Get {
-                bucket: bucket.to_string(),
-                name: name.to_string(),
-                range: options.range.as_ref().map(Range::to_wire),
-                condition: options.condition.map(Condition::to_wire),
-                version: options.version,
-                version_id: options.version_id,
-                wait_ms: wait.left_ms(),
-                uncached,
-            })
-        };
+        let request = |_| request_for((bucket, name), options, wait, uncached);
         // Only the head tells whether a download is small, which here means that its first credit
         // covers all of it. One that turns out larger leaves its reserved slot, and waits again.
         loop {
             let opening = Opening::without_body(true, may_be_small);
             let mut exchange = operation.open(request, opening).await?;
-            let head = operation.wait("an answer", exchange.stream.head()).await;
+            let head = operation.race(&mut exchange, Goal::Head).await;
             let start = head.and_then(|head| {
                 Ok(GetStart::decode(head.ok_or(Fault::Garbled("the answer has no head"))?)?)
             });
@@ -272,6 +272,24 @@ impl Fetcher {
             }
         }
     }
+}
+
+fn request_for(
+    (bucket, name): (&str, &str),
+    options: &GetOptions,
+    wait: Wait,
+    uncached: bool,
+) -> request::Operation {
+    request::Operation::Get(Get {
+        bucket: bucket.to_owned(),
+        name: name.to_owned(),
+        range: options.range.as_ref().map(Range::to_wire),
+        condition: options.condition.map(Condition::to_wire),
+        version: options.version,
+        version_id: options.version_id,
+        wait_ms: wait.left_ms(),
+        uncached,
+    })
 }
 
 /// Up to 16 KiB of a download, verified, still in the page that it arrived in.

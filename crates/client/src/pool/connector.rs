@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
-use keelhaul_mux::Repeatable;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::Refusal;
@@ -73,7 +72,7 @@ impl Connector<'_> {
             // that is cut off are left to the monitor.
             let has_moved = replacement.as_ref().is_some_and(|next| next.address != link.address);
             if has_moved && !link.connection.is_cut_off() {
-                link.connection.give_up(Repeatable::Download);
+                link.connection.give_up();
             }
             next = match replacement {
                 Some(link) => link,

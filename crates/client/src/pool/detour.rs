@@ -1,5 +1,5 @@
 //! One more connection, when all the others lead to one gateway: for the retries that it has refused,
-//! for small operations while it has stalled, or to compare its pings with.
+//! for the rivals of calls that are late there, or to compare its pings with.
 //!
 //! A gateway may have lost one shard, or a few storage nodes, and serve everything else. It does not
 //! count as cut off for that (O-79), and nor is it left: if that part is down for all, the transfers
@@ -68,7 +68,7 @@ impl Pool {
 
     /// The connections to other gateways than `gateway`, unless it is the only one that is known. If
     /// there is none yet, this asks for one.
-    fn links_beyond(&self, gateway: &str) -> Option<Vec<Arc<Link>>> {
+    pub(super) fn links_beyond(&self, gateway: &str) -> Option<Vec<Arc<Link>>> {
         let links = self.links().chain(self.detour.link());
         let (own, others): (Vec<_>, Vec<_>) = links.partition(|it| *it.gateway == *gateway);
         if others.is_empty() {

@@ -140,6 +140,7 @@ impl Directory {
                     health: gateways.health(&address),
                     load: Load::new(Instant::now()),
                     status: Default::default(),
+                    outrun_at: Default::default(),
                     address,
                     subchannel,
                     gateway: welcome.gateway.into(),

@@ -4,11 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_mux::{ClientStream, Connection, Health, Open};
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::gateways::Address;
-use super::load::Load;
+use super::load::{Load, Outstanding};
 use crate::Key;
+use crate::timing::SETTLE_TIME;
 
 /// How long a ping goes unanswered, with nothing else heard and beyond the link's own slack, before we
 /// look for another gateway. Shorter leaves a dead gateway sooner, and dials more often for one that has only paused.
@@ -21,8 +23,6 @@ pub(super) enum Status {
     Good,
     Ejected,
     Slow,
-    /// It has [stopped answering](super::stalls), though not yet for long enough to be left.
-    Stalled,
     CutOff,
     Silent,
 }
@@ -35,6 +35,8 @@ pub(crate) struct Link {
     pub(super) health: Arc<Health>,
     pub(super) load: Arc<Load>,
     pub(super) status: tokio::sync::watch::Sender<Status>,
+    /// When an attempt at its gateway last lost a race by far.
+    pub(super) outrun_at: Mutex<Option<Instant>>,
     pub(crate) subchannel: usize,
     /// The gateway's name.
     pub(crate) gateway: Arc<str>,
@@ -56,18 +58,20 @@ impl Link {
         *self.status.borrow()
     }
 
-    /// Whether it is late, and nothing worse.
-    pub(crate) fn is_slow(&self) -> bool {
-        matches!(self.status(), Status::Ejected | Status::Slow)
-    }
-
     /// Whether a ping has gone unanswered, with nothing else heard, for longer than the link explains.
     pub(super) fn is_silent(&self) -> bool {
         self.connection.silence() >= SILENT_AFTER + self.connection.slack()
     }
 
-    pub(super) fn has_stopped(&self) -> bool {
-        matches!(self.status(), Status::Stalled | Status::Silent)
+    /// Whether there is lately some sign that its gateway cannot serve.
+    pub(crate) fn is_in_trouble(&self) -> bool {
+        self.status() >= Status::CutOff
+            || self.outrun_at.lock().is_some_and(|at| at.elapsed() < SETTLE_TIME)
+    }
+
+    /// Counts a small operation in its load.
+    pub(crate) fn begin_small(&self, now: Instant) -> Outstanding {
+        self.load.begin(now)
     }
 
     pub(super) fn is_good(&self) -> bool {
@@ -79,7 +83,7 @@ impl Link {
         let _ = self.status.subscribe().wait_for(|status| holds(*status)).await;
     }
 
-    pub(super) async fn open(
+    pub(crate) async fn open(
         &self,
         open: impl FnOnce() -> Open,
         is_small: bool,

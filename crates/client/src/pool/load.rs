@@ -51,8 +51,9 @@ impl Load {
         Outstanding { load: self.clone(), start }
     }
 
-    pub(super) fn outstanding(&self) -> u32 {
-        self.state.lock().outstanding
+    /// The mean age of the requests that are outstanding.
+    pub(super) fn waiting(&self, now: Instant) -> Duration {
+        self.state.lock().waiting(now - self.epoch)
     }
 
     /// The cost of one more request. The age of those that are outstanding counts as a latency too,
@@ -69,9 +70,12 @@ impl Load {
 }
 
 impl State {
+    fn waiting(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.starts.checked_div(self.outstanding).unwrap_or(now))
+    }
+
     fn latency(&self, now: Duration) -> Duration {
-        let mean_start = self.starts.checked_div(self.outstanding).unwrap_or(now);
-        self.peak(now).max(now.saturating_sub(mean_start).min(LONGEST))
+        self.peak(now).max(self.waiting(now).min(LONGEST))
     }
 
     fn peak(&self, now: Duration) -> Duration {

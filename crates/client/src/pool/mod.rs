@@ -14,9 +14,9 @@ mod membership;
 mod monitor;
 mod pacing;
 mod pulse;
+mod rivals;
 mod route;
 mod spares;
-mod stalls;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -67,8 +67,6 @@ pub(crate) struct Pool {
     observer: Option<Arc<dyn Observer>>,
     /// Wakes waiters when a subchannel gets a connection or fails to, or a connection's status changes.
     changed: Notify,
-    /// Wakes the task that looks for stalls.
-    small_began: Notify,
     /// Set when the subchannels have been assigned their gateways.
     assigned: SetOnce<()>,
     started_at: Instant,
@@ -122,7 +120,6 @@ impl Pool {
             directory: Directory::new(config, budget)?,
             observer,
             changed: Notify::new(),
-            small_began: Notify::new(),
             assigned: SetOnce::new(),
             started_at: Instant::now(),
             early_until: OnceLock::new(),
@@ -135,7 +132,6 @@ impl Pool {
             tasks.spawn(connector::keep_connected(pool.clone(), subchannel));
         }
         tasks.spawn(monitor::run(pool.clone()));
-        tasks.spawn(stalls::run(pool.clone()));
         tasks.spawn(pacing::run(pool.clone()));
         tasks.spawn(detour::run(pool.clone()));
         if config.discover {
@@ -198,12 +194,6 @@ impl Pool {
             tracing::debug!(gateway = %link.gateway, ?status, "a connection's status changed");
             self.changed.notify_waiters();
         }
-    }
-
-    /// Counts a small operation in the load of its connection.
-    pub(crate) fn begin_small(&self, link: &Link) -> Outstanding {
-        self.small_began.notify_one();
-        link.load.begin(Instant::now())
     }
 
     pub(crate) fn abort_all(&self) {
@@ -282,8 +272,8 @@ impl Pool {
         }
     }
 
-    pub(crate) fn count_open(&self, transfer: Transfer) -> Presence {
-        self.spares.count_open(transfer)
+    pub(crate) fn count_open(&self, transfer: Transfer, is_small: bool) -> Presence {
+        self.spares.count_open(transfer, is_small)
     }
 
     async fn open_on_spare(
@@ -293,7 +283,7 @@ impl Pool {
     ) -> (ClientStream, Arc<Link>) {
         let good_link = || self.links().find(|it| it.is_good());
         let (stream, link) =
-            self.spares.open(transfer, (&self.directory, &self.pulse), good_link, open).await;
+            self.spares.open(transfer, &self.directory, good_link, open).await;
         // The monitor watches over the streams of these.
         let mut watched = self.subchannels[link.subchannel].retiring.lock();
         if !watched.iter().any(|it| Arc::ptr_eq(it, &link)) {
@@ -338,7 +328,7 @@ impl Pool {
         };
         let detour = self.detour.link().filter(|_| {
             route.avoid.or(route.lacking).is_some()
-                || route.is_small && self.links().any(|it| it.has_stopped())
+                || route.is_small && self.links().any(|it| it.is_in_trouble())
         });
         let (links, candidates): (Vec<_>, Vec<_>) =
             self.links().chain(detour).map(describe).unzip();

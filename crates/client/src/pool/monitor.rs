@@ -1,9 +1,10 @@
-//! Judges the pool's gateways by their pings, and takes work away from those that are outliers.
+//! Decides which gateways the pool's connections and new calls should go to. It takes no call from a
+//! gateway: [one that is late gets a rival](crate::hedge).
 //!
-//! It goes by pings, since a slow shard or a hot name would make requests late on any gateway. There
-//! are two responses. The cheap one is prompt: small operations use the pool's other connections
-//! while a gateway is *ejected*. The costly one, a new connection, is for a gateway that is silent or
-//! stays slow, because the old connection lingers for as long as it has uploads.
+//! It goes by pings, since a client that only has transfers has no calls to compare. There are two
+//! responses. The cheap one is prompt: new calls use the pool's other connections while a gateway is
+//! *ejected*. The costly one, a new connection, is for a gateway that is silent or stays slow, because
+//! the old connection lingers for as long as it has uploads.
 //!
 //! A connection is not blamed for its own queue: while it carries its share of the pool's bytes, its
 //! pings wait behind those, and say nothing of its gateway.
@@ -14,7 +15,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_mux::Repeatable;
 use tokio::time::{Instant, sleep};
 
 use super::Pool;
@@ -33,7 +33,7 @@ const SLOW_LAG: Duration = LATE_LAG.saturating_mul(3);
 /// A connection has a queue of its own if it has lately carried so many bytes, and one part in so many
 /// of what the busiest has. TCP shares a link less unevenly than that, so a connection that gets less
 /// is held back by its gateway, or by that gateway's link.
-const QUEUE_BYTES: u64 = 64 << 10;
+pub(super) const QUEUE_BYTES: u64 = 64 << 10;
 const QUEUE_SHARE: u64 = 8;
 
 /// How often a connection that may be slow, and has nothing to be compared with, has another dialled.
@@ -63,8 +63,6 @@ pub(super) async fn run(pool: Arc<Pool>) {
                 Status::Silent
             } else if link.connection.is_cut_off() {
                 Status::CutOff
-            } else if link.status() == Status::Stalled && link.connection.silence() >= POLL_PERIOD {
-                Status::Stalled
             } else if slow_since.get(&link.address).is_some_and(|since| now >= *since + SETTLE_TIME)
             {
                 Status::Slow
@@ -82,15 +80,6 @@ pub(super) async fn run(pool: Arc<Pool>) {
             pool.look_for_better(&link);
         }
         let has_alternative = pool.links().any(|link| link.is_good());
-        for link in links.iter().filter(|link| has_alternative && !link.is_good()) {
-            // A gateway that answers on another connection is well. This one may only be waiting its turn
-            // on a slow link, to which work that moved would add.
-            if link.connection.silence() >= 2 * SETTLE_TIME + link.connection.slack()
-                || pool.links().any(|other| other.is_good() && other.gateway != link.gateway)
-            {
-                link.connection.give_up(Repeatable::Small);
-            }
-        }
         let cut_off = links.iter().filter(|it| has_alternative && it.status() == Status::CutOff);
         cut_off_since = since(cut_off.map(|link| &link.address), &cut_off_since, now);
         // When all gateways are cut off they do not all notice at once, and a download that moved

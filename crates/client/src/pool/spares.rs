@@ -3,14 +3,15 @@
 //! A task that pipes a download into an upload holds one slot while it asks for another. When enough
 //! tasks do that, nothing moves. No slot is taken back, since a download's stream keeps its version.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
 use keelhaul_mux::{ClientStream, Open};
 use tokio::sync::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
+use super::Link;
 use super::dial::Directory;
-use super::{Link, Pulse};
 use crate::timing::SETTLE_TIME;
 
 /// Each kind has a spare of its own, or those that wait for it would fill that too.
@@ -31,10 +32,15 @@ pub(super) struct Spares {
     links: [Mutex<Weak<Link>>; 3],
     uploads: Presence,
     downloads: Presence,
+    /// How many transfers that are not small have had a slot.
+    opened: AtomicU64,
 }
 
 impl Spares {
-    pub(super) fn count_open(&self, transfer: Transfer) -> Presence {
+    pub(super) fn count_open(&self, transfer: Transfer, is_small: bool) -> Presence {
+        if !is_small {
+            self.opened.fetch_add(1, Relaxed);
+        }
         if transfer == Transfer::Upload { &self.uploads } else { &self.downloads }.clone()
     }
 
@@ -43,15 +49,16 @@ impl Spares {
     pub(super) async fn open(
         &self,
         transfer: Transfer,
-        (directory, pulse): (&Directory, &Pulse),
+        directory: &Directory,
         good_link: impl Fn() -> Option<Arc<Link>>,
         open: impl Fn(&Link) -> Open,
     ) -> (ClientStream, Arc<Link>) {
         let opposite = if transfer == Transfer::Upload { &self.downloads } else { &self.uploads };
         loop {
-            let since = Instant::now();
+            let opened = self.opened.load(Relaxed);
             sleep(SETTLE_TIME).await;
-            let is_stuck = || Arc::strong_count(opposite) > 1 && pulse.moved_after(since).is_zero();
+            // Transfers that move say nothing: one may go on for ever beside those that wait for each other.
+            let is_stuck = || Arc::strong_count(opposite) > 1 && self.opened.load(Relaxed) == opened;
             let beside = || good_link().filter(|_| is_stuck());
             let Some(link) = self.link(transfer, directory, beside).await else { continue };
             if let Ok(stream) = link.open(|| open(&link), false).await {

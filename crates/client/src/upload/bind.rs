@@ -4,6 +4,7 @@ use keelhaul_model::ErrorKind::{ConditionFailed, KeyReused};
 use keelhaul_model::object::{Put, request};
 
 use crate::error::Fault;
+use crate::hedge::Goal;
 use crate::operation::{Opening, Operation};
 use crate::{Client, Key, Result};
 
@@ -37,8 +38,8 @@ impl Client {
         let mut question = Operation::put(&self.unobserved(), key);
         while question.key().is_some_and(Key::needs_binding) {
             let opening = Opening { is_small: true, only_asks: true, ..Opening::default() };
-            let exchange = question.open(&request, opening).await?;
-            match question.wait("the bucket's generation", exchange.stream.head()).await {
+            let mut exchange = question.open(&request, opening).await?;
+            match question.race(&mut exchange, Goal::Head).await {
                 // The key has a result, which the real put will get.
                 Ok(_) => break,
                 Err(Fault::Answered(it)) if matches!(it.kind, KeyReused | ConditionFailed) => break,

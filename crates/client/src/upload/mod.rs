@@ -8,6 +8,7 @@ mod handle;
 mod outflow;
 mod reader;
 mod send;
+mod stuck;
 
 use std::mem;
 use std::pin::pin;

@@ -3,7 +3,7 @@
 use std::pin::pin;
 
 use keelhaul_model::BLOCK_SIZE;
-use keelhaul_mux::ClientStream;
+use keelhaul_mux::Place;
 use tokio::time::{Instant, timeout_at};
 
 use crate::error::Fault;
@@ -13,7 +13,7 @@ use crate::timing::ANSWER_TIME;
 
 pub(super) struct Outflow<'a> {
     pub(super) retry: &'a mut Retry,
-    pub(super) stream: &'a ClientStream,
+    pub(super) place: Place,
     /// The body has been handed to the stream up to here.
     pub(super) queued_to: u64,
     /// The furthest that it has left, in any attempt.
@@ -55,12 +55,12 @@ impl Outflow<'_> {
     /// Credits what has left `since` so many blocks were `queued`, of this stream's or of those that
     /// it waits behind. Says how many are queued now.
     fn look(&mut self, queued: u32, since: &mut Instant) -> u32 {
-        let now_queued = self.stream.queued();
+        let now_queued = self.place.queued();
         let gone = self.queued_to.saturating_sub(u64::from(now_queued) * BLOCK_SIZE as u64);
         if gone > *self.gone {
             *self.gone = gone;
             self.retry.progress();
-        } else if now_queued < queued || self.stream.place().moved_at() > Some(*since) {
+        } else if now_queued < queued || self.place.moved_at() > Some(*since) {
             self.retry.catch_up(*since);
         } else {
             return now_queued;
@@ -135,7 +135,7 @@ mod tests {
             sleep(SECOND).await;
         }
         let retry = &mut Retry::new(Limits { timeout: 3 * SECOND, deadline: None });
-        let mut outflow = Outflow { retry, stream: &stream, queued_to: 0, gone: &mut 0 };
+        let mut outflow = Outflow { retry, place: stream.place(), queued_to: 0, gone: &mut 0 };
         let answer_after = async |time| {
             sleep(time).await;
             Ok::<_, Fault>(())

@@ -16,12 +16,13 @@ use tokio::time::{Instant, sleep};
 use super::backlog::Backlog;
 use super::burst::Burst;
 use super::outflow::Outflow;
+use super::stuck::unless_stuck;
 use super::{Body, Checkpoint, Stop};
 use crate::error::Fault;
 use crate::exchange::Exchange;
+use crate::hedge::Goal;
 use crate::operation::{Opening, Operation};
 use crate::retry::at_least;
-use crate::stripe::StripeSize;
 use crate::timing::{ANSWER_TIME, SETTLE_TIME};
 use crate::{Client, ObjectInfo, Source, memory};
 
@@ -84,21 +85,33 @@ impl<'a, S: Source> Sender<'a, S> {
             self.burst.add(blocks);
             self.send_body().await?;
             let (mut outflow, listener) = self.outflow();
-            outflow.wait("credit", listener.stream.flushed()).await?;
+            outflow.wait("credit", listener.unless_stuck(listener.stream.flushed())).await?;
             self.exchange.end(self.body.trailer()?);
         }
-        let (mut outflow, listener) = self.outflow();
-        let answer = outflow.wait("the commit", listener.stream.answer()).await?;
-        let written = ObjectInfo::decode(answer)?;
+        let written = ObjectInfo::decode(self.answer().await?)?;
         if (BodySum { size: written.size, checksum: written.checksum }) != self.body.sums.sent {
             return Err(Fault::Garbled("the gateway confirmed other bytes than were sent").into());
         }
         Ok(written)
     }
 
+    async fn answer(&mut self) -> Result<Bytes, Fault> {
+        if self.exchange.entrant.is_none() {
+            let (mut outflow, listener) = self.outflow();
+            return outflow.wait("the commit", listener.unless_stuck(listener.stream.answer())).await;
+        }
+        let (Operation { client, retry, .. }, Body { sums, gone, .. }) =
+            (&mut *self.operation, &mut *self.body);
+        let place = self.exchange.stream.place();
+        let mut outflow = Outflow { retry, place, queued_to: sums.sent.size, gone };
+        let answer = outflow.wait("the commit", self.exchange.race(client, Goal::Answer)).await?;
+        Ok(answer.unwrap_or_default())
+    }
+
     /// Moves the body to the end of what the gateway says is saved.
     async fn resume(&mut self) -> Result<(), Stop> {
-        let head = self.operation.wait("the checkpoint", self.exchange.stream.head()).await?;
+        let head = unless_stuck(&self.operation.client, self.exchange, self.exchange.stream.head());
+        let head = self.operation.wait("the checkpoint", head).await?;
         let start = PutStart::decode(head.ok_or(EARLY_ANSWER)?)?;
         let Progress { size, checksum, .. } = start.saved.unwrap_or_default();
         let (saved, furthest) = (BodySum { size, checksum }, self.body.sums.furthest);
@@ -165,7 +178,7 @@ impl<'a, S: Source> Sender<'a, S> {
         let Body { sums, backlog, checkpoint, gone, .. } = &mut *self.body;
         let Operation { client, retry, .. } = &mut *self.operation;
         let queued_to = if self.burst.is_empty() { sums.sent.size } else { self.burst.sent() };
-        let outflow = Outflow { retry, stream: &self.exchange.stream, queued_to, gone };
+        let outflow = Outflow { retry, place: self.exchange.stream.place(), queued_to, gone };
         (outflow, Listener::new(client, self.exchange, backlog, checkpoint))
     }
 
@@ -275,7 +288,7 @@ impl<'a, S: Source> Sender<'a, S> {
     /// Waits until more blocks could leave soon, and says how many to read.
     async fn room(&mut self) -> Result<u32, Fault> {
         let (mut outflow, mut listener) = self.outflow();
-        let room = listener.stream.ready(BLOCKS_AHEAD);
+        let room = listener.unless_stuck(listener.stream.ready(BLOCKS_AHEAD));
         Ok(outflow.wait("credit", listener.during(room)).await?.min(BATCH_BLOCKS))
     }
 
@@ -301,7 +314,7 @@ impl<'a, S: Source> Sender<'a, S> {
             // no memory of ours, so waiting for one cannot.
             ask(listener.stream, held.ran_short(sent));
             let before = held.bytes();
-            listener.on_note(outflow.wait("a checkpoint", listener.stream.note()).await)?;
+            listener.on_note(outflow.wait("a checkpoint", listener.unless_stuck(listener.stream.note())).await)?;
             if listener.backlog.as_ref().is_some_and(|backlog| backlog.bytes() < before) {
                 outflow.retry.progress();
             }
@@ -355,8 +368,9 @@ async fn idle(client: &Client, is_gathering: bool) -> Wake {
 
 /// Keeps an ear on the gateway while the upload waits for something else.
 struct Listener<'a> {
+    client: &'a Client,
+    exchange: &'a Exchange,
     stream: &'a ClientStream,
-    stripe_size: &'a StripeSize,
     backlog: &'a mut Option<Backlog>,
     checkpoint: &'a mut Checkpoint,
 }
@@ -368,12 +382,14 @@ impl<'a> Listener<'a> {
         backlog: &'a mut Option<Backlog>,
         checkpoint: &'a mut Checkpoint,
     ) -> Self {
-        Self {
-            stream: &exchange.stream,
-            stripe_size: client.pool().stripe_size(),
-            backlog,
-            checkpoint,
-        }
+        Self { client, exchange, stream: &exchange.stream, backlog, checkpoint }
+    }
+
+    fn unless_stuck<T, F: Future<Output = Result<T, keelhaul_mux::Error>>>(
+        &self,
+        future: F,
+    ) -> impl Future<Output = Result<T, Fault>> + use<'a, T, F> {
+        unless_stuck(self.client, self.exchange, future)
     }
 
     /// Runs `future` until it completes or the stream ends.
@@ -393,7 +409,7 @@ impl<'a> Listener<'a> {
 
     fn on_note(&mut self, note: Result<Bytes, Fault>) -> Result<(), Fault> {
         let saved = Progress::decode(note?)?;
-        self.stripe_size.update(saved.stripe_bytes);
+        self.client.pool().stripe_size().update(saved.stripe_bytes);
         *self.checkpoint = Checkpoint::Expected;
         self.backlog.iter_mut().for_each(|backlog| backlog.release(saved.size));
         Ok(())

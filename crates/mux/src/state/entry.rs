@@ -7,7 +7,7 @@ use keelhaul_wire::{Connection, StreamId};
 
 use super::receiver::Receiver;
 use crate::budget::{Account, Block, Charge};
-use crate::{Error, Label, Repeatable, StreamSnapshot};
+use crate::{Error, Label, StreamSnapshot};
 
 /// What a task can wait for. The end of the stream wakes all of them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +58,7 @@ pub(crate) struct Entry {
     /// How the stream ended; a successful answer is `Closed` with the code OK.
     pub(crate) ending: Option<Box<Error>>,
     pub(crate) end_sent: bool,
-    pub(crate) repeatable: Option<Repeatable>,
+    pub(crate) is_repeatable: bool,
     pub(crate) is_reserved: bool,
     pub(crate) label: Option<Label>,
 
@@ -92,7 +92,7 @@ impl Entry {
             trailer: None,
             ending: None,
             end_sent: false,
-            repeatable: None,
+            is_repeatable: false,
             is_reserved,
             label: None,
             low_water: 0,

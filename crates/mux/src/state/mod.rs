@@ -43,7 +43,7 @@ use self::server::ServerEnd;
 pub(crate) use self::stream::StreamState;
 use self::supply::Supply;
 use crate::budget::{Account, Block, Budget, Charge, Class, OwnPage};
-use crate::{Config, Credit, Error, Loss, Open, Repeatable, StreamSnapshot};
+use crate::{Config, Credit, Error, Loss, Open, StreamSnapshot};
 
 /// A connection's state, and its accounts, which need no lock.
 #[derive(Debug)]
@@ -240,14 +240,9 @@ impl State {
     }
 
     /// See [`Connection::give_up`](crate::Connection::give_up).
-    pub(crate) fn give_up(&mut self, which: Repeatable) {
-        let is_moving = self.moving_bytes(Instant::now()).is_some() && !self.wire.is_cut_off();
+    pub(crate) fn give_up(&mut self) {
         for (&id, entry) in &mut self.streams {
-            let has_body = entry.has_begun || self.wire.queued(id) > 0;
-            if is_moving && has_body && entry.repeatable == Some(Repeatable::Small) {
-                continue;
-            }
-            if entry.repeatable.is_some_and(|it| it <= which) && entry.ending.is_none() {
+            if entry.is_repeatable && entry.ending.is_none() {
                 entry.end(Error::Lost(Loss::Closed), true, &mut self.wakers.due);
                 self.wire.close(id, Code::MOVING, Bytes::new());
                 self.wakers.wake_driver();

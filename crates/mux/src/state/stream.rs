@@ -238,12 +238,17 @@ impl StreamState<'_> {
 
     /// When the connection last moved a block, if this stream's next one is only waiting its turn.
     pub(crate) fn queue_moved_at(&self) -> Option<Instant> {
+        self.turn_came_nearer_at().filter(|&at| self.queued() > 0 || self.flow.was_queued(at))
+    }
+
+    /// The same, even in a queue that has only just formed.
+    pub(crate) fn turn_came_nearer_at(&self) -> Option<Instant> {
         if self.queued() > 0 {
             return self.flow.sent_at.filter(|_| self.wire.credit(self.id) > 0);
         }
         let is_expecting = self.entry.has_begun && self.entry.receiver.is_some();
         let moved_at = self.flow.received_within_turn(self.entry.served_at, self.neighbours);
-        moved_at.filter(|&at| is_expecting && self.flow.was_queued(at))
+        moved_at.filter(|_| is_expecting)
     }
 
     /// How many more blocks are worth having ready, beyond `promised`. `ahead` of them may be

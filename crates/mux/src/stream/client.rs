@@ -9,8 +9,8 @@ use keelhaul_wire::{Code, StreamId};
 use tokio::time::Instant;
 
 use super::Stream;
+use crate::Error;
 use crate::state::Shared;
-use crate::{Error, Repeatable};
 
 /// A request, as its client holds it. The client sends blocks and an [`end`](Self::end) mark, and
 /// receives an optional [`head`](Self::head), blocks and an [`answer`](Self::answer).
@@ -52,8 +52,8 @@ impl ClientStream {
     }
 
     /// Lets [`Connection::give_up`](crate::Connection::give_up) cancel the stream.
-    pub fn set_repeatable(&self, repeatable: Repeatable) {
-        self.with(|state| state.entry.repeatable = Some(repeatable));
+    pub fn set_repeatable(&self) {
+        self.with(|state| state.entry.is_repeatable = true);
     }
 
     /// Its place among the streams that share its connection.
@@ -83,6 +83,17 @@ impl Place {
     /// When that queue last moved, if the stream's body is only waiting its turn in it (T-41).
     pub fn moved_at(&self) -> Option<Instant> {
         self.0.upgrade()?.with(|state| state.stream(self.1)?.queue_moved_at())
+    }
+
+    /// The same, even in a queue that has only just formed.
+    pub fn advanced_at(&self) -> Option<Instant> {
+        self.0.upgrade()?.with(|state| state.stream(self.1)?.turn_came_nearer_at())
+    }
+
+    /// How many of the stream's blocks have yet to leave.
+    pub fn queued(&self) -> u32 {
+        let queued = |shared: Arc<Shared>| shared.with(|state| Some(state.stream(self.1)?.queued()));
+        self.0.upgrade().and_then(queued).unwrap_or(0)
     }
 }
 

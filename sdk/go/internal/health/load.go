@@ -43,11 +43,18 @@ func (l *Load) End(start, now time.Time) {
 	l.Record(now.Sub(start), now)
 }
 
-// Outstanding is the number of requests that have begun and not ended.
-func (l *Load) Outstanding() int {
+// Waiting is the mean age of the requests that have begun and not ended.
+func (l *Load) Waiting(now time.Time) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.outstanding
+	return l.waiting(now)
+}
+
+func (l *Load) waiting(now time.Time) time.Duration {
+	if l.outstanding == 0 {
+		return 0
+	}
+	return now.Sub(l.epoch) - l.starts/time.Duration(l.outstanding)
 }
 
 // Cost is that of one more request. The age of those that are outstanding counts as a latency too,
@@ -66,11 +73,7 @@ func (l *Load) Latency(now time.Time) time.Duration {
 }
 
 func (l *Load) latency(now time.Time) time.Duration {
-	latency, n := l.faded(now), time.Duration(l.outstanding)
-	if n > 0 {
-		latency = max(latency, min(now.Sub(l.epoch)-l.starts/n, Longest))
-	}
-	return latency
+	return max(l.faded(now), min(l.waiting(now), Longest))
 }
 
 func (l *Load) count(change int, start time.Time) {

@@ -152,6 +152,8 @@ type State struct {
 	Full bool
 	// HasReserved means that a small stream could be opened even so.
 	HasReserved bool
+	// HasSlot means that any stream could be opened at once.
+	HasSlot bool
 	// BestRoundTrip is zero until a ping has been answered.
 	BestRoundTrip time.Duration
 	// MovingBytes is what it has carried in the last second or two, or 0 unless its blocks are moving now.
@@ -171,6 +173,7 @@ func (c *Conn) State() State {
 		MovedAt:       later(c.flow.sentAt, c.flow.receivedAt),
 		Full:          !c.askedAt.IsZero() && time.Since(c.askedAt) > tick,
 		HasReserved:   c.reserved.hasSpare(),
+		HasSlot:       len(c.unopened) < int(c.slots.limit-c.slots.used),
 		BestRoundTrip: c.bestRoundTrip,
 		MovingBytes:   c.flow.movingBytes(),
 	}
@@ -188,24 +191,6 @@ func (c *Conn) Lag(best, within time.Duration) (lag time.Duration, known bool) {
 		return max(c.roundTrip-best, 0), time.Since(c.pongedAt) <= within
 	}
 	return max(c.roundTrip, time.Since(c.pingedAt), best) - best, !c.pongedAt.IsZero()
-}
-
-// Quiet says for how long a gateway has said nothing.
-type Quiet struct {
-	Unheard time.Duration
-	Silence time.Duration // the part of that in which a ping has been unanswered
-	Slack   time.Duration // how much the link itself may explain
-}
-
-// Quiet describes the gateway as it is now.
-func (c *Conn) Quiet() Quiet {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	quiet := Quiet{Unheard: time.Since(c.flow.heardAt), Slack: c.flow.slack()}
-	if !c.pingedAt.IsZero() && !c.pongedAt.IsZero() { // before the first pong, the link may explain anything
-		quiet.Silence = min(quiet.Unheard, time.Since(c.pingedAt))
-	}
-	return quiet
 }
 
 // Ping pings the gateway at once, unless a ping is unanswered.
@@ -226,18 +211,25 @@ func (c *Conn) Probe() {
 	c.probeDue = true
 }
 
-// GiveUp cancels the small streams, and perhaps the downloads, so that they are repeated elsewhere.
-// To their holders it looks as if the connection was lost. Small bodies are left to finish while they
-// are moving.
-func (c *Conn) GiveUp(downloads bool) {
+// GiveUpDownloads cancels the downloads that are not small, so that they go on elsewhere. To their holders
+// it looks as if the connection was lost.
+func (c *Conn) GiveUpDownloads() {
+	c.giveUp(func(s *Stream) bool { return !s.small && s.window > 0 })
+}
+
+// GiveUpStuckUploads does the same to each upload that has waited for the gateway for so long, without
+// moving, if pay allows.
+func (c *Conn) GiveUpStuckUploads(patience time.Duration, pay func() bool) {
+	c.giveUp(func(s *Stream) bool {
+		return s.isUpload && !s.waitingSince.IsZero() && time.Since(later(s.waitingSince, s.lastMoved())) >= patience && pay()
+	})
+}
+
+func (c *Conn) giveUp(holds func(*Stream) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	isMoving := c.flow.movingBytes() > 0 && !c.cutOff
 	for _, s := range slices.AppendSeq(slices.Clone(c.unopened), maps.Values(c.streams)) {
-		if isMoving && s.small && (s.hasBegun() || (s.id != 0 && len(s.outbox) > 0)) {
-			continue
-		}
-		if (s.small && !s.settledForLess) || (downloads && (s.small || s.window > 0)) {
+		if holds(s) {
 			s.cancel(&Lost{errGivenUp}, codeMoving)
 		}
 	}

@@ -52,9 +52,8 @@ type Opening struct {
 	// Small means that the stream is expected to end soon whatever the application does, so it may
 	// take a reserved slot (O-57).
 	Small bool
-	// SettledForLess means that the connection was chosen though it is slow. The stream is then
-	// given up only with the downloads.
-	SettledForLess bool
+	// IsUpload means that a body will follow the request.
+	IsUpload bool
 	// Clock bounds the waits for the gateway, and is told for how long the stream moves meanwhile.
 	Clock *Clock
 	// OnLoss, unless it is nil, is called in a goroutine of its own if the gateway fails the stream, or is lost.
@@ -71,7 +70,7 @@ type Stream struct {
 	changed chan struct{}
 	done    chan struct{}
 
-	settledForLess bool
+	isUpload bool
 
 	// The rest is guarded by conn.mu.
 	id            uint32 // 0 until OPEN is written
@@ -82,7 +81,9 @@ type Stream struct {
 	err           error
 	dirty, queued bool      // it is in the writer's lists
 	movedAt       time.Time // when it last had a block or a new note, or was waiting its turn at its end
-	servedAt      uint64    // how many blocks the connection had received when it last got one, or had no credit out
+	waitingSince  time.Time // zero unless its holder is waiting for the gateway
+	race          race
+	servedAt      uint64 // how many blocks the connection had received when it last got one, or had no credit out
 
 	send    sendWindow
 	outbox  []Block
@@ -114,7 +115,7 @@ type Stream struct {
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
 		conn: c, request: o.Request, clock: o.Clock, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
-		onLoss: o.OnLoss, madeAt: time.Now(), small: o.Small, settledForLess: o.SettledForLess, changed: make(chan struct{}, 1), done: make(chan struct{}),
+		onLoss: o.OnLoss, madeAt: time.Now(), small: o.Small, isUpload: o.IsUpload, changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -284,7 +285,10 @@ func (s *Stream) Buffered() bool {
 }
 
 // Recv returns the next block, which is valid until the next call, or io.EOF after a whole body.
-func (s *Stream) Recv() (Block, error) {
+func (s *Stream) Recv() (Block, error) { return s.RecvWithin(0) }
+
+// RecvWithin is Recv, but fails with ErrLate if it has waited for so long, unless that is 0.
+func (s *Stream) RecvWithin(patience time.Duration) (Block, error) {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
 	if s.lent != nil {
@@ -297,7 +301,9 @@ func (s *Stream) Recv() (Block, error) {
 	}
 	s.slow = len(s.inbox) > 0 && (s.slow || time.Since(s.grantedAt) >= tick)
 	s.topUp()
-	s.awaitGranting(func() bool { return len(s.inbox) > 0 })
+	if !s.has(GoalBlock) && !s.awaitGoal(GoalBlock, patience, nil) {
+		return Block{}, ErrLate
+	}
 	if len(s.inbox) == 0 {
 		if s.err == nil {
 			return Block{}, io.EOF
@@ -409,21 +415,18 @@ func (s *Stream) release(pages int) {
 // await waits, without the lock, until ready or the end of the stream. The time does not run out
 // while the stream moves, or waits its turn behind others that do.
 func (s *Stream) await(ready func() bool) {
-	for since := time.Now(); !s.ended && !ready(); {
-		timer := time.NewTimer(time.Until(s.clock.Limit()))
+	s.waitingSince = time.Now()
+	defer func() { s.waitingSince = time.Time{} }()
+	for since := s.waitingSince; !s.ended && !ready(); {
 		s.conn.mu.Unlock()
-		select {
-		case <-s.changed:
-		case <-timer.C:
-		}
-		timer.Stop()
+		s.race.sleep(s.changed, s.clock.Limit())
 		s.conn.mu.Lock()
 		if movedAt := s.lastMoved(); movedAt.After(since) {
 			s.clock.Allow(movedAt.Sub(since))
 			since = movedAt
 		}
 		switch {
-		case time.Now().Before(s.clock.Limit()) || ready():
+		case time.Now().Before(s.clock.Limit()) || (ready() && !s.race.isInterrupted):
 		case s.id == 0:
 			s.cancel(ErrNoSlot, codeCancelled)
 		default:

@@ -36,6 +36,14 @@ pub(crate) enum Kind {
     Partition,
     SlowLink,
     LossyLink,
+    /// A gateway is cut off from one shard, and from nothing else.
+    LacksShard,
+    /// A gateway is cut off from the storage nodes.
+    LacksStorage,
+    /// A gateway's link passes only small packets.
+    NarrowLink,
+    /// A gateway's link is down for half of each second.
+    FlappingLink,
     /// Its wall clock is wrong.
     ClockSkew,
     SlowDisk,
@@ -71,6 +79,9 @@ impl Kind {
         Self::FullDisk,
         Self::FailedSync,
     ];
+    /// These pass too. The gateway that has one still answers some of what it is sent.
+    pub(crate) const GREY: [Self; 4] =
+        [Self::LacksShard, Self::LacksStorage, Self::NarrowLink, Self::FlappingLink];
     /// These destroy what was synced. A healthy cluster bears one, in one failure domain.
     pub(crate) const DESTRUCTIVE: [Self; 4] =
         [Self::Damage, Self::BadSectors, Self::LostDisk, Self::OldDisk];
@@ -132,6 +143,7 @@ fn choose_victim(world: &World, kind: Kind) -> Option<Rc<Machine>> {
     use Role::{Catalog, Gateway, Keeper, Storage};
     let role = match kind.needs_disk() {
         true => Some(kernel::pick(&[Storage, Storage, Catalog])),
+        false if Kind::GREY.contains(&kind) => Some(Gateway),
         false if kernel::chance(0.1) => None,
         false => {
             Some(kernel::pick(&[Storage, Storage, Storage, Catalog, Catalog, Gateway, Keeper]))
@@ -140,7 +152,7 @@ fn choose_victim(world: &World, kind: Kind) -> Option<Rc<Machine>> {
     Some(kernel::pick(&world.with_role(role))).filter(|victim| !victim.is_faulty.get())
 }
 
-async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration) {
+pub(super) async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration) {
     tracing::info!("FAULT {kind:?} of {} for {time:.3?}", victim.name);
     count(kind.counted_as());
     for least in COUNTED_TIMES.into_iter().filter(|least| time >= *least) {
@@ -175,6 +187,23 @@ async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, time: Duration
         Kind::LossyLink => {
             let loss = kernel::pick(&[0.02, 0.1, 0.3]);
             on_link(victim, time, |link, is_on| link.loss = if is_on { loss } else { 0.0 }).await;
+        }
+        Kind::LacksShard | Kind::LacksStorage => {
+            let lacked = match kind {
+                Kind::LacksShard => kernel::pick(&world.shards()),
+                _ => world.with_role(Some(Role::Storage)),
+            };
+            cut(lacked.iter().map(|it| it.ip).flat_map(both_ways).collect(), time).await;
+        }
+        Kind::NarrowLink => {
+            on_link(victim, time, |link, is_on| link.drops_large_packets = is_on).await;
+        }
+        Kind::FlappingLink => {
+            for _ in 0..=time.as_secs() {
+                let half = time.min(Duration::from_secs(1)) / 2;
+                cut(others().flat_map(both_ways).collect(), half).await;
+                sleep(half).await;
+            }
         }
         Kind::ClockSkew => {
             let ms = kernel::pick(&SKEWS_MS) * if kernel::chance(0.5) { 1 } else { -1 };

@@ -8,6 +8,7 @@
 //! - `siege` is a part of it in which one fault lasts.
 //! - `rollback` is its last part but one, in which the catalog loses disks.
 //! - `restarts` is a history of its own, which tries the audit's rules.
+//! - `grey` is one of gateways that half work.
 //! - `rules` is another, which has no servers, but only the catalog's rules.
 //! - `verdict` lists the checks, and `trace` shows what happened.
 //!
@@ -18,6 +19,7 @@ mod credentials;
 mod disk;
 mod ending;
 mod faults;
+mod grey;
 mod ledger;
 mod load;
 mod machine;
@@ -56,6 +58,9 @@ pub(crate) struct Focus {
     /// Has only restarts of storage nodes, in turn and in haste, on wiped and old disks.
     #[arg(long)]
     only_restarts: bool,
+    /// Has only gateways that half work, one at a time, and times the calls that meet them.
+    #[arg(long)]
+    only_grey: bool,
     /// Mixes features on the same names, and holds every answer against the model of a bucket.
     #[arg(long)]
     only_model: bool,
@@ -83,6 +88,7 @@ impl Focus {
         rollbacks
             .or(model)
             .or(self.with_folders.then_some("--with-folders"))
+            .or(self.only_grey.then_some("--only-grey"))
             .or(self.only_rules.then_some("--only-rules"))
             .or(self.only_restarts.then_some("--only-restarts"))
     }
@@ -127,6 +133,8 @@ pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
         return restarts::EVENTS.map(String::from).into();
     } else if focus.with_folders {
         return load::FOLDER_EVENTS.map(String::from).into();
+    } else if focus.only_grey {
+        return load::RACES.map(String::from).into();
     } else if focus.only_rules {
         return Feature::pairs(&rules::FEATURES);
     } else if focus.only_model {
@@ -137,8 +145,10 @@ pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
         ]
         .concat();
     }
-    let faults = Kind::PASSING.into_iter().chain(Kind::DESTRUCTIVE).map(Kind::counted_as);
+    let faults = Kind::PASSING.into_iter().chain(Kind::GREY).chain(Kind::DESTRUCTIVE);
     let events = faults
+        .map(Kind::counted_as)
+        .chain(load::RACES.map(String::from))
         .chain(Change::ALL.map(Change::counted_as))
         .chain(Neighbour::ALL.map(Neighbour::counted_as));
     let all = events.chain(trace::MILESTONES.into_iter().chain(rollback::EVENTS).map(String::from));

@@ -21,6 +21,7 @@ use crate::kernel::{self, Pid};
 
 /// What a sender may have under way, and what the kernel takes beyond its limit of unsent bytes.
 const SEGMENT_BYTES: usize = 64 << 10;
+const SMALL_PACKET_BYTES: usize = 1400;
 const FIRST_RETRANSMISSION: Duration = Duration::from_millis(200);
 const FIRST_SYN_RETRANSMISSION: Duration = Duration::from_secs(1);
 /// Linux gives up after about as many tries.
@@ -45,6 +46,8 @@ pub(super) struct Link {
     /// For all its traffic together. `None` is 10 Gbit/s for each connection.
     pub(super) bytes_per_second: Option<u64>,
     pub(super) loss: f64,
+    /// As behind a switch that has the wrong MTU.
+    pub(super) drops_large_packets: bool,
     /// What it adds to the latency, each way.
     pub(super) delay: Duration,
     /// When a slow link will have sent all that is queued for it.
@@ -300,7 +303,8 @@ impl Network {
 
     fn try_deliver(&mut self, id: usize, length: usize) -> bool {
         let (here, there) = (self.ends[id].machine, self.ends[id ^ 1].machine);
-        if !self.delivers(here, there) {
+        let is_narrow = self.link(here).drops_large_packets || self.link(there).drops_large_packets;
+        if !self.delivers(here, there) || is_narrow && length > SMALL_PACKET_BYTES {
             return false;
         }
         let is_acknowledged = self.is_open(there, here);

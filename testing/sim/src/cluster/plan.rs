@@ -161,6 +161,7 @@ impl Plan {
         };
         plan.settings.cache_mib = dice.pick(&[Some(0), Some(0), Some(1), None]);
         plan.features = Feature::draw(&Feature::ALL, &mut dice.0);
+        plan.faults.kinds.extend(Kind::GREY.into_iter().filter(|_| dice.0.f64() < 0.3));
         plan
     }
 
@@ -177,6 +178,15 @@ impl Plan {
         }
         if focus.with_folders {
             (self.rollbacks, self.faults.neighbour) = (0, None);
+        }
+        if focus.only_grey {
+            self.size = Size { storage_nodes: 3, gateways: 3, keepers: 1, shards: 2, members: 3 };
+            self.load = Load { clients: 8, workers: 1, names: 4, large_share: 0.0, ..self.load };
+            (self.load.connections, self.load.rest) = (2, Duration::from_millis(400));
+            // Nothing else may delay a call.
+            self.settings.max_streams = 128;
+            self.disk_latency = self.disk_latency.min(Duration::from_millis(3));
+            self.network.latency = self.network.latency.min(Duration::from_micros(200));
         }
         if focus.only_model {
             self.settings.cache_mib = self.settings.cache_mib.filter(|mib| *mib > 0);

@@ -20,7 +20,7 @@ use super::operator::{self, Change, Operator, PATIENCE};
 use super::siege::Siege;
 use super::verdict::{Check, count, require};
 use super::world::World;
-use super::{restarts, rollback};
+use super::{grey, restarts, rollback};
 use crate::kernel;
 
 /// How soon the service manager starts a process that has ended.
@@ -43,6 +43,7 @@ pub(super) async fn play(world: &World) {
         let operator = Operator::new(world);
         match world.plan.focus.only_restarts {
             true => restarts::play(world, &operator).await,
+            false if world.plan.focus.only_grey => grey::play(world, &operator).await,
             false if world.plan.focus.only_model => Scenario { world, operator }.play_model().await,
             false => Scenario { world, operator }.play().await,
         }

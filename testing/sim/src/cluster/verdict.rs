@@ -49,6 +49,8 @@ pub(crate) enum Check {
     Budget,
     /// Small operations are served beside a neighbour that takes all it can.
     Isolation,
+    /// A gateway that half works delays no call for long, while others are well.
+    Promptness,
     /// Over a slow and lossy link, every transfer to and from a healthy cluster succeeds.
     Transfers,
     /// Once the faults stop, the cluster becomes healthy, finishes its changes, and answers every call.

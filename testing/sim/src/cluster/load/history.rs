@@ -22,6 +22,9 @@ static HISTORY: Mutex<History> = Mutex::new(History {
     last_number: 0,
 });
 
+/// The writes of which two attempts have been under way at once.
+pub(crate) const RACES: [&str; 3] = ["race: put", "race: delete", "race: with a condition"];
+
 struct History {
     lines: Vec<u8>,
     open: BTreeMap<u64, OpenCall>,
@@ -120,6 +123,13 @@ impl History {
         }
         count(format!("call: {}", result["status"].as_str().unwrap_or_default()));
         tracing::debug!("CALL {request} {result} {}", json!(attempts));
+        let overlap = |pair: &[Value]| {
+            pair[1]["start_ns"].as_u64().is_some_and(|it| Some(it + 1000) < pair[0]["end_ns"].as_u64())
+        };
+        if is_write(&request) && result["status"] != "cancelled" && attempts.windows(2).any(overlap) {
+            count(RACES[usize::from(request["op"] == "delete")]);
+            request.get("condition").inspect(|_| count(RACES[2]));
+        }
         if attempts.is_empty() {
             attempts.push(json!({"start_ns": start_ns, "end_ns": now_ns(), "outcome": "failure"}));
         }

@@ -49,7 +49,7 @@ use self::body::{Body, content};
 use self::calls::Worker;
 pub(super) use self::facts::{Excuse, Facts, client_at};
 pub(super) use self::folders::EVENTS as FOLDER_EVENTS;
-pub(super) use self::history::{end_calls_of, judge, unfinished_call};
+pub(super) use self::history::{RACES, end_calls_of, judge, unfinished_call};
 pub(super) use self::mixed::{EVENTS as MODEL_EVENTS, Helper, Mixed, NAMES};
 pub(super) use self::neighbours::Neighbour;
 pub(super) use self::scripts::try_everything;
@@ -96,6 +96,7 @@ pub(super) struct Application {
     feed_retention: Duration,
     has_crowds: bool,
     has_folders: bool,
+    only_calls: bool,
 }
 
 impl Application {
@@ -111,6 +112,7 @@ impl Application {
             feed_retention,
             has_crowds,
             has_folders: plan.focus.with_folders,
+            only_calls: plan.focus.only_grey,
         }
     }
 
@@ -125,6 +127,15 @@ impl Application {
         for _ in 0..self.load.workers {
             tasks.spawn(Worker::new(client.clone(), self.number).work(self.load));
         }
+        if !self.only_calls {
+            self.start_the_rest(client, address, &mut tasks);
+        }
+        stop.cancelled().await;
+        tasks.shutdown().await;
+        Ok(())
+    }
+
+    fn start_the_rest(self, client: Client, address: SocketAddr, tasks: &mut JoinSet<()>) {
         tasks.spawn(feeds::run(client.clone(), self.load.rest, self.feed_retention));
         if self.number == 0 {
             tasks.spawn(follows::run(client.clone(), self.load));
@@ -137,9 +148,6 @@ impl Application {
             tasks.spawn(run_crowds(client.clone()));
         }
         tasks.spawn(scripts::run(client, self.load));
-        stop.cancelled().await;
-        tasks.shutdown().await;
-        Ok(())
     }
 }
 
@@ -233,6 +241,24 @@ pub(super) async fn copy_folder(config: Config) {
     };
     files.for_each_concurrent(None, download).await;
     count("a folder was copied over a bad link");
+}
+
+/// Writes, reads and deletes an object of `size`, and gives the longest that any of the three took.
+pub(super) async fn time_a_round(client: &Client, size: usize) -> Duration {
+    let number = history::next_number();
+    let (name, bytes) = (format!("timed-{number}"), content(number, size));
+    let mut times = vec![tokio::time::Instant::now()];
+    let round = async {
+        client.put(scripts::BUCKET, &name, Body::plain(bytes), PutOptions::default()).await?;
+        times.push(tokio::time::Instant::now());
+        scripts::expect(client, scripts::BUCKET, &name, bytes).await?;
+        times.push(tokio::time::Instant::now());
+        client.delete(scripts::BUCKET, &name, DeleteOptions::default()).await
+    };
+    let removed = round.await;
+    times.push(tokio::time::Instant::now());
+    require!(matches!(removed, Ok(Some(_))), Check::Promptness, "{name} ended with {removed:?}");
+    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
 }
 
 /// Stands for a catalog that loses the record of every object that the scripts have saved.

@@ -1,0 +1,61 @@
+//! What [a late attempt](crate::hedge) asks of the pool.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use keelhaul_mux::Place;
+use tokio::time::Instant;
+
+use super::link::Status;
+use super::monitor::QUEUE_BYTES;
+use super::{Link, Pool};
+use crate::hedge::{Elsewhere, LEAST_DELAY};
+use crate::timing::ANSWER_TIME;
+
+/// A ping that lags by so much has met a queue.
+const QUEUE_LAG: Duration = LEAST_DELAY.checked_div(3).unwrap();
+
+impl Pool {
+    /// The best connection that leads to none of `gateways`. If all lead to the last of them, this asks
+    /// for another.
+    pub(crate) fn link_for_rival(&self, gateways: &[Arc<str>]) -> Option<(Arc<Link>, Elsewhere)> {
+        let (now, others) = (Instant::now(), self.links_beyond(gateways.last()?)?);
+        let others = others.into_iter().filter(|it| !gateways.contains(&it.gateway));
+        let best = others.filter(|it| it.status() <= Status::Slow).min_by_key(|it| {
+            (it.is_in_trouble(), it.connection.free_slots() == 0, it.load.cost(now))
+        })?;
+        let round_trip = best.connection.best_round_trip().unwrap_or_default();
+        let waiting = best.load.waiting(now);
+        Some((best, Elsewhere { round_trip, waiting }))
+    }
+
+    /// Whether a stream may only be waiting behind the bytes that its connection is carrying.
+    ///
+    /// A slow link at this end delays all connections that are busy. If another gateway's is as busy and
+    /// has no queue, the fault is at the far end.
+    pub(crate) fn is_queued(&self, link: &Link, place: &Place) -> bool {
+        let Some(bytes) = link.connection.moving_bytes() else { return false };
+        let is_recent = |at: Instant| at.elapsed() < LEAST_DELAY + link.connection.slack();
+        if place.advanced_at().is_some_and(is_recent) {
+            return true;
+        } else if bytes < QUEUE_BYTES {
+            return false;
+        }
+        let lags = |link: &Link| link.connection.lag(ANSWER_TIME).is_some_and(|it| it >= QUEUE_LAG);
+        let is_witness = |other: Arc<Link>| {
+            other.gateway != link.gateway
+                && other.connection.moving_bytes().is_some_and(|it| 2 * it >= bytes)
+                && !lags(&other)
+        };
+        // The answers are for the next time that this is asked.
+        self.links().for_each(|it| it.connection.ping());
+        lags(link) && !self.links().any(is_witness)
+    }
+
+    /// An attempt at `gateway` has lost a race by far.
+    pub(crate) fn was_outrun(&self, gateway: &str) {
+        for link in self.all_links().iter().filter(|it| *it.gateway == *gateway) {
+            *link.outrun_at.lock() = Some(Instant::now());
+        }
+    }
+}

@@ -1,0 +1,125 @@
+package keelhaul
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/keelhaul/keelhaul/sdk/go/internal/hedge"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
+)
+
+// What a late attempt asks of the pool. This follows crates/client/src/pool/rivals.rs.
+
+// queueLag is the lag of a ping that has met a queue.
+const queueLag = hedge.LeastDelay / 3
+
+// whereIfLate pays for a rival and returns its connection, if an attempt that has waited since then is late.
+// Otherwise it says when to ask again.
+func (p *pool) whereIfLate(step hedge.Step, since time.Time, tried []*gateway, hasExcuse func() bool) (*connection, time.Duration) {
+	waited := time.Since(since)
+	early := p.hedges.Patience(step, hedge.Elsewhere{}) - waited
+	// An excuse is looked for a little early, since that may take a ping.
+	if early <= hedge.LeastDelay/2 && !hasExcuse() && early <= 0 {
+		p.mu.Lock()
+		conn, elsewhere := p.forRival(tried, step != hedge.Transfer)
+		p.mu.Unlock()
+		if conn != nil && waited >= p.hedges.Patience(step, elsewhere) && p.hedges.TrySpend() {
+			return conn, 0
+		}
+	}
+	return nil, max(early, lookAgain, waited/looksPerDoubling)
+}
+
+// forRival returns the best connection that has a slot and leads to none of tried. If all lead to the last
+// of those, it dials another.
+func (p *pool) forRival(tried []*gateway, small bool) (*connection, hedge.Elsewhere) {
+	now, last := time.Now(), tried[len(tried)-1]
+	others := slices.DeleteFunc(slices.Clone(p.open), func(c *connection) bool {
+		return c.gateway == last || !c.State().Usable || (c.spareFor != noTransfer && c.spareFor != detouring)
+	})
+	if len(others) == 0 {
+		p.dialDetour(last)
+	}
+	others = slices.DeleteFunc(others, func(c *connection) bool {
+		state := c.State()
+		return slices.Contains(tried, c.gateway) || c.status > slow || !(state.HasSlot || (small && state.HasReserved))
+	})
+	if len(others) == 0 {
+		return nil, hedge.Elsewhere{}
+	}
+	cost := func(c *connection) time.Duration {
+		if c.isInTrouble(now) {
+			return time.Hour + c.load.Cost(now)
+		}
+		return c.load.Cost(now)
+	}
+	best := slices.MinFunc(others, func(a, b *connection) int { return cmp.Compare(cost(a), cost(b)) })
+	return best, hedge.Elsewhere{RoundTrip: best.State().BestRoundTrip, Waiting: best.load.Waiting(now)}
+}
+
+// dialDetour makes one more connection, to any gateway but own, unless it has done so lately.
+func (p *pool) dialDetour(own *gateway) {
+	others := slices.DeleteFunc(slices.Clone(p.gateways), func(g *gateway) bool { return g == own || time.Now().Before(g.notBefore) })
+	if len(others) > 0 && !p.spares.dialling[detouring] {
+		p.spares.dialling[detouring] = true
+		go p.keepSpare(detouring, others[rand.N(len(others))])
+	}
+}
+
+// roomBeyond returns a connection to another gateway that has a slot for a small stream, if there is one.
+func (p *pool) roomBeyond(avoid avoidance, own *gateway) *connection {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	conn, _ := p.forRival([]*gateway{avoid.lacking, own}, true)
+	return conn
+}
+
+// isQueued reports whether a stream may only be waiting behind the bytes that its connection is carrying.
+// A slow link at this end delays all connections that are busy. If another gateway's is as busy and has no
+// queue, the fault is at the far end.
+func (p *pool) isQueued(c *connection, stream *mux.Stream) bool {
+	bytes := c.State().MovingBytes
+	if bytes > 0 && stream.WaitsItsTurn(hedge.LeastDelay) {
+		return true
+	} else if bytes < queueBytes {
+		return false
+	}
+	lags := func(c *connection) bool {
+		lag, known := c.Lag(c.State().BestRoundTrip, answerTime)
+		return known && lag >= queueLag
+	}
+	isWitness := func(other *connection) bool {
+		return other.gateway != c.gateway && 2*other.State().MovingBytes >= bytes && !lags(other)
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, each := range p.open { // the answers are for the next time that this is asked
+		each.Ping()
+	}
+	return lags(c) && !slices.ContainsFunc(p.open, isWitness)
+}
+
+// wasOutrun notes that an attempt at g has lost a race by far.
+func (p *pool) wasOutrun(g *gateway) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g.outrunAt = time.Now()
+}
+
+// isInTrouble reports whether there is lately some sign that its gateway cannot serve.
+func (c *connection) isInTrouble(now time.Time) bool {
+	return c.status >= cutOff || now.Sub(c.gateway.outrunAt) < settleTime
+}
+
+// moveStuckUploads takes from c the uploads that stand still, if its gateway is in trouble and another is not.
+// They cannot race, and a slow disk stops them on any gateway, so that takes this second witness.
+func (p *pool) moveStuckUploads(c *connection, now time.Time) {
+	if !c.isInTrouble(now) || c.State().Streams == 0 {
+		return
+	}
+	if other, elsewhere := p.forRival([]*gateway{c.gateway}, false); other != nil && !other.isInTrouble(now) {
+		c.GiveUpStuckUploads(p.hedges.Patience(hedge.Transfer, elsewhere), p.hedges.TrySpend)
+	}
+}

@@ -1,0 +1,131 @@
+//go:build unix
+
+package keelhaul_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
+)
+
+// halfWorking is a client of two gateways. Once it has struck, the first answers pings and nothing else.
+type halfWorking struct {
+	store
+	own      string
+	isStruck atomic.Bool
+	// answerWith, unless it is 0, replaces the other's answers.
+	answerWith atomic.Uint64
+
+	mu   sync.Mutex
+	keys map[string]int // how often each has been sent
+}
+
+func newHalfWorking(t *testing.T) *halfWorking {
+	h := &halfWorking{keys: map[string]int{}}
+	h.store = simulated(t, 5*time.Second, func(gateway string, fromClient bool, f *frame.Frame) bool {
+		var request pb.Request
+		switch {
+		case !h.isStruck.Load():
+		case fromClient && f.Type == frame.Open && proto.Unmarshal(f.Bytes, &request) == nil && request.GetPut() != nil:
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			h.keys[string(encodeKey(request.GetPut().Key))]++
+		case !fromClient && gateway == h.own && (f.Type == frame.Head || f.Type == frame.Data || f.Type == frame.Close):
+			f.Type, f.A, f.Bytes = frame.Note, 0, nil
+		case !fromClient && f.Type == frame.Close && h.answerWith.Load() != 0:
+			f.A, f.Bytes = h.answerWith.Load(), nil
+		}
+		return true
+	}, twoGateways)
+	h.put("a", []byte("old"))
+	h.own = h.Addresses()[0]
+	return h
+}
+
+func encodeKey(key *pb.IdempotencyKey) []byte { return must(proto.Marshal(key)) }
+
+func (h *halfWorking) within(limit time.Duration, call func()) {
+	h.t.Helper()
+	began := time.Now()
+	if call(); time.Since(began) > limit {
+		h.t.Errorf("it took %v", time.Since(began))
+	}
+}
+
+func TestO80ALateCallIsAnsweredByAnotherGateway(t *testing.T) {
+	calls := map[string]func(h *halfWorking){
+		"stat": func(h *halfWorking) { must(h.Stat(h.t.Context(), h.bucket, "a", nil)) },
+		"get": func(h *halfWorking) {
+			if got, _, err := h.GetBytes(h.t.Context(), h.bucket, "a", nil); string(got) != "old" {
+				h.t.Errorf("got %q: %v", got, err)
+			}
+		},
+		"put": func(h *halfWorking) {
+			h.put("a", []byte("new"))
+			for _, sent := range h.keys {
+				if len(h.keys) != 1 || sent != 2 {
+					h.t.Errorf("two attempts should have had one key: %v", h.keys)
+				}
+			}
+		},
+	}
+	for name, call := range calls {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				h := newHalfWorking(t)
+				h.isStruck.Store(true)
+				h.within(250*time.Millisecond, func() { call(h) })
+			})
+		})
+	}
+}
+
+func TestO80AWriteWhoseRivalFailsIsNotSaidToHaveFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHalfWorking(t)
+		h.isStruck.Store(true)
+		h.answerWith.Store(uint64(keelhaul.ErrStorageFull))
+		if _, err := h.PutBytes(t.Context(), h.bucket, "a", []byte("new"), nil); !errors.Is(err, keelhaul.ErrOutcomeUnknown) {
+			t.Errorf("its first attempt has taken effect: %v", err)
+		}
+	})
+}
+
+func TestO80ADownloadGoesOnWhereItsNextBlockComesFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h, data := newHalfWorking(t), random(12*mib)
+		h.put("a", data)
+		download, first := must(h.Get(t.Context(), h.bucket, "a", nil)), make([]byte, 100)
+		must(io.ReadFull(download, first))
+		h.isStruck.Store(true)
+		h.within(time.Second, func() {
+			if rest, err := io.ReadAll(download); !bytes.Equal(append(first, rest...), data) {
+				t.Errorf("got %d more bytes: %v", len(rest), err)
+			}
+		})
+	})
+}
+
+func TestO80AnUploadThatStandsStillLeavesAGatewayThatACallHasOutrun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHalfWorking(t)
+		h.isStruck.Store(true)
+		h.within(time.Second, func() {
+			var both sync.WaitGroup
+			both.Go(func() { must(h.Stat(t.Context(), h.bucket, "a", nil)) })
+			both.Go(func() { h.put("b", random(mib)) })
+			both.Wait()
+		})
+	})
+}

@@ -1,0 +1,70 @@
+//! A history in which one gateway after another half works, and nothing else is wrong (O-80).
+//!
+//! The usual load has its writes raced, and the losers arrive when the fault is mended, after later writes of
+//! the same names. Beside it the operator's calls are timed.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use futures::future::join_all;
+use keelhaul_client::{Client, Config};
+use keelhaul_node::Role;
+use tokio::time::sleep;
+
+use super::faults::{Kind, inflict};
+use super::load::{self, Application, Phase};
+use super::machine::Program;
+use super::operator::Operator;
+use super::verdict::{Check, require};
+use super::world::World;
+use crate::kernel;
+
+const FAULT_LASTS: Duration = Duration::from_secs(2);
+/// Until a connection has sent again what was dropped in that time.
+const MENDING: Duration = Duration::from_secs(3);
+
+/// The size of an object, the rest between two, and the longest that a call may take.
+const SMALL: (usize, Duration, Duration) =
+    (5000, Duration::from_millis(400), Duration::from_millis(250));
+/// It moves within a second, and then has all its bytes to send again.
+const BULK: (usize, Duration, Duration) =
+    (300_000, Duration::from_millis(1500), Duration::from_millis(1200));
+
+pub(super) async fn play(world: &World, operator: &Operator<'_>) {
+    operator.await_healthy().await;
+    load::make_buckets(&operator.client()).await;
+    for number in 0..world.plan.load.clients {
+        let config = world.client_config(load::TENANT, format!("client-{number}"));
+        world.add_client(Program::Client(Application::new(number, config, &world.plan).into()));
+    }
+    let config = Config { connections: 3, ..world.client_config(load::TENANT, "timed".into()) };
+    let client = &Client::new(config).expect("the config is valid");
+    let fault = &Cell::new(None);
+    let time = async |(connection, (size, rest, most)): (usize, (usize, Duration, Duration))| loop {
+        sleep(rest.mul_f64(kernel::fraction())).await;
+        let (took, fault) = (load::time_a_round(&client.on_connection(connection), size).await, fault.get());
+        require!(took <= most, Check::Promptness, "{size} bytes took {took:?}, after {fault:?}");
+    };
+    let faults = async {
+        for kind in Kind::GREY.into_iter().chain([Kind::Pause, Kind::Mute]) {
+            sleep(MENDING).await;
+            fault.set(Some(kind));
+            let victim = kernel::pick(&world.with_role(Some(Role::Gateway)));
+            inflict(world, kind, &victim, FAULT_LASTS).await;
+        }
+        sleep(MENDING).await;
+    };
+    tokio::select! {
+        _ = join_all([SMALL, SMALL, SMALL, BULK, BULK, BULK].into_iter().enumerate().map(time)) => {}
+        () = faults => {}
+    }
+
+    load::enter(Phase::Ending);
+    while load::unfinished_call().is_some() {
+        sleep(MENDING).await;
+    }
+    for _ in 0..2 {
+        load::read_back(&operator.client()).await;
+    }
+    load::judge(&world.credentials.path("history.jsonl"));
+}
