@@ -30,6 +30,7 @@ mod ranges;
 mod recovery;
 mod relays;
 mod resting_uploads;
+mod resuming;
 mod s3_front;
 mod shell;
 mod slot_waits;

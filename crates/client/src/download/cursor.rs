@@ -75,6 +75,16 @@ impl Cursor {
         Self { object: self.object.clone(), offset: range.start, range, block: self.block, sum }
     }
 
+    /// Whether it is at the start of a whole object, and so will be held to that object's checksum.
+    pub(super) fn has_all_to_come(&self) -> bool {
+        self.sum == Some(BodySum::default())
+    }
+
+    /// This part, at its end, for bytes that came by another way and have this `sum`.
+    pub(super) fn having(self, sum: BodySum) -> Self {
+        Self { offset: self.range.end, sum: Some(sum), ..self }
+    }
+
     /// Moves to the end, past `parts` that have covered all the rest between them.
     pub(super) fn pass(&mut self, mut parts: Vec<Self>) -> Result<(), Error> {
         parts.sort_unstable_by_key(|part| part.range.start);

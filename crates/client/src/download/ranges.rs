@@ -18,6 +18,9 @@ const LEAST_RANGE_BYTES: u64 = 16 << 20;
 /// The most chunks in one write. They hold their download's credit until it returns.
 const WRITE_CHUNKS: usize = 64;
 
+/// Each gives how its range has ended, and its cursor.
+pub(super) type Parts = JoinSet<(Result<io::Result<()>>, super::Cursor)>;
+
 /// Where [`Download::write_ranges`] puts one range.
 pub trait Sink: Send + 'static {
     /// Takes the range's next bytes.
@@ -32,15 +35,26 @@ impl Download {
     /// The inner error is a sink's. After one, or if the future is dropped, drop the download too.
     pub async fn write_ranges<S: Sink>(
         &mut self,
+        sink_for: impl FnMut(Range<u64>) -> S,
+    ) -> Result<io::Result<()>> {
+        self.write_missing(iter::once(0..self.remaining()).collect(), Parts::new(), sink_for).await
+    }
+
+    /// The same for the `missing` ranges. The `parts` account for all the other bytes.
+    pub(super) async fn write_missing<S: Sink>(
+        &mut self,
+        missing: Vec<Range<u64>>,
+        mut parts: Parts,
         mut sink_for: impl FnMut(Range<u64>) -> S,
     ) -> Result<io::Result<()>> {
-        let (client, size) = (self.fetcher.operation.client.clone(), self.remaining());
+        let client = self.fetcher.operation.client.clone();
+        let size: u64 = missing.iter().map(|range| range.end - range.start).sum();
         let may_spread =
             client.subchannel.is_none() && client.read_ahead.is_none() && self.error.is_none();
         let wanted = (size / LEAST_RANGE_BYTES).min(client.connections() as u64);
         let turn = |_| client.shared.extra_parts.try_acquire().ok();
         let turns: Vec<_> = (1..wanted).filter(|_| may_spread).map_while(turn).collect();
-        if turns.is_empty() {
+        if turns.is_empty() && parts.is_empty() {
             return self.write_all(sink_for(0..size)).await;
         }
 
@@ -48,13 +62,14 @@ impl Download {
         whole.into_iter().for_each(|exchange| self.fetcher.operation.succeed(exchange));
         let length = size.div_ceil(turns.len() as u64 + 1);
         let length = length.next_multiple_of(client.pool().stripe_size().bytes());
-        let mut tasks = JoinSet::new();
-        for start in (0..size.div_ceil(length)).map(|index| index * length) {
-            let range = start..size.min(start + length);
-            let (mut part, sink) = (self.part(range.clone()), sink_for(range));
-            tasks.spawn(async move { (part.write_all(sink).await, part.cursor) });
+        for Range { start, end } in missing {
+            for start in (0..(end - start).div_ceil(length)).map(|index| start + index * length) {
+                let range = start..end.min(start + length);
+                let (mut part, sink) = (self.part(range.clone()), sink_for(range));
+                parts.spawn(async move { (part.write_all(sink).await, part.cursor) });
+            }
         }
-        let written = self.join(tasks).await;
+        let written = self.join(parts).await;
         written.inspect_err(|error| self.error = Some(error.clone()))
     }
 
@@ -83,10 +98,7 @@ impl Download {
         Ok(Ok(()))
     }
 
-    async fn join(
-        &mut self,
-        mut tasks: JoinSet<(Result<io::Result<()>>, super::Cursor)>,
-    ) -> Result<io::Result<()>> {
+    async fn join(&mut self, mut tasks: Parts) -> Result<io::Result<()>> {
         let mut parts = Vec::new();
         while let Some(ended) = tasks.join_next().await {
             match ended {

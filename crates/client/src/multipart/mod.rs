@@ -171,8 +171,16 @@ impl Multipart {
         source: impl Source,
         key: Option<Key>,
     ) -> Result<PartInfo> {
+        self.put_part_with(number, source, PutOptions { key, ..PutOptions::default() }).await
+    }
+
+    async fn put_part_with(
+        &self,
+        number: u32,
+        source: impl Source,
+        options: PutOptions,
+    ) -> Result<PartInfo> {
         let part = Some(PartId { multipart: self.id.to_wire(), number });
-        let options = PutOptions { key, ..PutOptions::default() };
         let ObjectInfo { size, checksum, modified_ms, tag, .. } =
             self.client.put_body((&self.bucket, &self.name), part, source, options).await?;
         Ok(PartInfo { number, size, checksum, modified_ms, tag })

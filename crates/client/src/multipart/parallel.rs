@@ -33,18 +33,49 @@ impl Client {
         bucket: &str,
         name: &str,
         source: S,
-        mut options: PutOptions,
+        options: PutOptions,
     ) -> Result<Written> {
-        let is_large = |size: &u64| (LEAST_BYTES..=MAX_OBJECT_BYTES).contains(size);
-        if let Some(size) = source.size().filter(is_large)
+        self.put_spread((bucket, name), source, options, None).await
+    }
+
+    /// Like [`put_parallel`](Self::put_parallel), but it goes on from an interrupted call that had the
+    /// same `origin`, such as a file's path, and needs no key for that.
+    ///
+    /// It compares what is saved with the source, and sends what differs or is missing. Unlike a call
+    /// with a key, it writes the object again if the last call has finished. What is saved lasts as a
+    /// checkpoint does, five minutes by default. A source under 32 MiB starts afresh.
+    pub async fn put_resumable<S: Source + Clone + Sync>(
+        &self,
+        (bucket, name): (&str, &str),
+        source: S,
+        options: PutOptions,
+        origin: &[u8],
+    ) -> Result<Written> {
+        let mut sum = BodySum::default();
+        sum.update(origin);
+        // No completion has this key, so it never has a result, and only finds the open upload (O-68).
+        let finder = Key::new(format!("resumable {:016x}", sum.checksum)).passing();
+        let finder = options.key.is_none().then_some(finder);
+        self.put_spread((bucket, name), source, options, finder).await
+    }
+
+    async fn put_spread<S: Source + Clone + Sync>(
+        &self,
+        (bucket, name): (&str, &str),
+        source: S,
+        mut options: PutOptions,
+        finder: Option<Key>,
+    ) -> Result<Written> {
+        let least = if finder.is_some() { PART_UNIT } else { LEAST_BYTES };
+        if let Some(size) = source.size().filter(|size| (least..=MAX_OBJECT_BYTES).contains(size))
             && source.is_replayable()
             && !options.live
-            && self.connections() > 1
+            && (self.connections() > 1 || finder.is_some())
         {
             // A plain put that takes over must not go on in a later bucket.
             self.bind_put(bucket, name, &mut options.key).await?;
             // Boxed, so that the many small puts do not carry room for it.
-            match Box::pin(self.put_in_parts(bucket, name, &source, size, &options)).await {
+            match Box::pin(self.put_in_parts((bucket, name), &source, size, &options, finder)).await {
                 Ok(Some(written)) => return Ok(written),
                 Ok(None) => options.resume = true,
                 Err(error) if is_settled_by_put(&error) => options.resume = options.key.is_some(),
@@ -83,11 +114,11 @@ impl Client {
     /// Gives `None` if a put with the key has a result or a checkpoint already.
     async fn put_in_parts<S: Source + Clone + Sync>(
         &self,
-        bucket: &str,
-        name: &str,
+        (bucket, name): (&str, &str),
         source: &S,
         size: u64,
         options: &PutOptions,
+        finder: Option<Key>,
     ) -> Result<Option<Written>> {
         // Only the completion writes the object, but an earlier call may have got that far.
         let step_failed = |error: Error| {
@@ -95,11 +126,12 @@ impl Client {
             let is_doubtful = key.is_some_and(|key| key.calls() > 0) && !is_settled_by_put(&error);
             if is_doubtful { error.in_doubt() } else { error }
         };
-        let key = options.key.as_ref().map(Key::for_step);
+        let resume = options.resume || finder.is_some();
+        let key = options.key.as_ref().map(Key::for_step).or(finder);
         let begin = MultipartOptions { key, ..MultipartOptions::default() };
         let upload = self.begin_multipart(bucket, name, begin, true).await;
         let Some(upload) = upload.map_err(step_failed)? else { return Ok(None) };
-        let parts = upload.send_parts(source, size, options.resume).await;
+        let parts = upload.send_parts(source, size, resume).await;
         let complete = CompleteOptions {
             key: options.key.clone(),
             condition: options.condition,
@@ -151,7 +183,7 @@ impl Multipart {
                     turn = own_turn.acquire() => turn,
                     turn = extra_turns.acquire() => turn,
                 };
-                self.send_part(number, slice, earlier).await
+                self.send_part(number, slice, earlier, resume).await
             }
         });
         let in_flight = PARTS_PER_CONNECTION * self.client.connections();
@@ -169,12 +201,17 @@ impl Multipart {
         number: u32,
         mut slice: Slice<S>,
         earlier: Option<PartInfo>,
+        resume: bool,
     ) -> Result<PartInfo> {
         if let Some(part) = earlier {
             let sum = self.sum(&mut slice).await.map_err(Error::source_failed)?;
             if (part.size, part.checksum) == (sum.size, sum.checksum) {
                 return Ok(part);
             }
+        } else if resume {
+            // On a slow link a part takes minutes, and its checkpoint is found only by its key.
+            let key = Some(Key::new(format!("part {number} of {}", self.id)).passing());
+            return self.put_part_with(number, slice, PutOptions { key, resume, ..Default::default() }).await;
         }
         self.put_part(number, slice, None).await
     }

@@ -9,26 +9,34 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use anyhow::ensure;
 use indicatif::ProgressBar;
-use keelhaul_client::{Download, ErrorKind};
+use keelhaul_client::{Download, ErrorKind, ObjectInfo};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_node::files;
 use rustix::fs::{PROC_SUPER_MAGIC, statfs};
-use tempfile::{NamedTempFile, PersistError};
+use tempfile::{NamedTempFile, PersistError, TempPath};
 use tokio::task::block_in_place;
 use walkdir::WalkDir;
 
+use super::resume::Resumable;
 use super::spelling::Spellings;
 use crate::remote::Location;
 use crate::remote::output::Blocking;
 
 const READ_BYTES: usize = 128 << 10;
 /// How the name begins and ends of a file that is on its way in or out.
-const DRAFT: (&str, &str) = (".keelhaul-", ".part");
+pub(super) const DRAFT: (&str, &str) = (".keelhaul-", ".part");
 
 /// Where a download is written, until it is whole.
 pub(super) enum Staged<'a> {
-    /// A file beside `dest`, which is removed if this is dropped.
-    Beside { file: NamedTempFile, dest: &'a Path, may_replace: bool },
+    /// A file beside `dest`, which is removed if this is dropped, unless it is `resumable`. It gets its
+    /// `permissions` once it is whole.
+    Beside {
+        file: NamedTempFile,
+        resumable: Option<Resumable>,
+        permissions: Option<Permissions>,
+        dest: &'a Path,
+        may_replace: bool,
+    },
     /// A device, a pipe or an open file, which must be written to and not replaced.
     Direct(File),
 }
@@ -36,7 +44,7 @@ pub(super) enum Staged<'a> {
 impl<'a> Staged<'a> {
     pub(super) async fn create(
         dest: &'a Path,
-        object: &str,
+        (object, info): (&str, &ObjectInfo),
         may_replace: bool,
     ) -> anyhow::Result<Self> {
         let mut spellings = Spellings::lock().await;
@@ -56,42 +64,70 @@ impl<'a> Staged<'a> {
                 }
                 Err(_) => None,
             };
-            let folder = files::folder_of(dest);
-            let mut builder = tempfile::Builder::new();
-            let permissions =
-                Permissions::from_mode(old.as_ref().map_or(0o666, |it| it.mode() & 0o777));
-            builder.prefix(DRAFT.0).suffix(DRAFT.1).permissions(permissions.clone());
-            let file = builder.tempfile_in(folder)?;
-            if let Some(old) = old {
+            let mode = old.as_ref().map_or(0o666, |it| it.mode() & 0o777);
+            let (file, resumable) = match Resumable::open(dest, info, mode) {
+                Some((resumable, file, path)) => {
+                    let mut file = NamedTempFile::from_parts(file, TempPath::try_from_path(path)?);
+                    file.disable_cleanup(true);
+                    (file, Some(resumable))
+                }
+                None => {
+                    let mut builder = tempfile::Builder::new();
+                    builder.prefix(DRAFT.0).suffix(DRAFT.1).permissions(Permissions::from_mode(mode));
+                    (builder.tempfile_in(files::folder_of(dest))?, None)
+                }
+            };
+            let permissions = old.map(|old| {
                 // Only root may give a file away, but others may choose among their groups.
                 _ = fchown(file.as_file(), None, Some(old.gid()));
                 _ = fchown(file.as_file(), Some(old.uid()), None);
-                // The umask has narrowed them. A file system that has none may refuse.
-                _ = file.as_file().set_permissions(permissions);
-            }
-            Ok(Self::Beside { file, dest, may_replace })
+                // An earlier download may have made it with wider ones.
+                _ = file.as_file().set_permissions(Permissions::from_mode(mode | 0o600));
+                Permissions::from_mode(mode)
+            });
+            Ok(Self::Beside { file, resumable, permissions, dest, may_replace })
         })
     }
 
+    /// Gives false if what an earlier download had left has proved to be damaged, and is now gone.
     pub(super) async fn fill(
         &self,
         mut download: Download,
         bar: &ProgressBar,
-    ) -> anyhow::Result<()> {
-        match self {
-            Self::Beside { file, .. } => {
-                let bar = bar.clone();
-                Ok(download.write_to_file(file.as_file(), move |bytes| bar.inc(bytes)).await??)
-            }
-            Self::Direct(file) => drain(download, file, bar).await,
+    ) -> anyhow::Result<bool> {
+        let (file, resumable) = match self {
+            Self::Beside { file, resumable, .. } => (file.as_file(), resumable.as_ref()),
+            Self::Direct(file) => return drain(download, file, bar).await.map(|()| true),
+        };
+        let has = resumable.map(Resumable::has).unwrap_or_default();
+        bar.inc(has.iter().map(|range| range.end - range.start).sum());
+        let (bar, progress) = (bar.clone(), resumable.map(|it| it.progress.clone()));
+        let written = move |range: std::ops::Range<u64>| {
+            bar.inc(range.end - range.start);
+            progress.iter().for_each(|it| it.add(range.clone()));
+        };
+        let result = download.finish_file(file, &has, written).await;
+        let is_damaged = result.as_ref().is_err_and(|it| it.kind() == ErrorKind::ChecksumMismatch);
+        let is_gone = result.as_ref().is_err_and(|it| it.kind() == ErrorKind::VersionGone);
+        // A disk that has failed or filled gets its room back.
+        if is_damaged || is_gone || matches!(result, Ok(Err(_))) {
+            resumable.into_iter().for_each(Resumable::forget);
         }
+        if is_damaged && !has.is_empty() { Ok(false) } else { Ok(result?.map(|()| true)?) }
     }
 
     /// Renames the copy of `object` into place, durably. With no sync before the rename, a power cut could
     /// leave an empty or partial file where a whole one was.
     pub(super) async fn commit(self, object: &str) -> anyhow::Result<()> {
-        let Self::Beside { file, dest, may_replace } = self else { return Ok(()) };
-        block_in_place(|| file.as_file().sync_all())?;
+        let Self::Beside { file, resumable, permissions, dest, may_replace } = self else {
+            return Ok(());
+        };
+        resumable.iter().for_each(Resumable::forget);
+        block_in_place(|| {
+            // A file system that has none may refuse.
+            permissions.into_iter().for_each(|it| _ = file.as_file().set_permissions(it));
+            file.as_file().sync_all()
+        })?;
         let mut spellings = Spellings::lock().await;
         block_in_place(move || {
             spellings.expect_own(dest, object)?;
@@ -103,6 +139,7 @@ impl<'a> Staged<'a> {
             }
             Ok(())
         })?;
+        drop(resumable);
         Ok(super::folders::sync(files::folder_of(dest)).await?)
     }
 }

@@ -1,6 +1,6 @@
 //! `keelhaul cp`: copies files and objects, in any direction.
 //!
-//! A large file goes up over all the connections at once.
+//! A large file goes over all the connections at once, and the same command resumes it.
 
 mod folders;
 pub(super) mod local;
@@ -9,6 +9,7 @@ mod original;
 mod pipe;
 mod plan;
 mod program;
+mod resume;
 mod signals;
 mod spelling;
 mod transfer;
@@ -43,8 +44,7 @@ use crate::remote::{Clients, Cluster, DestCluster, Location, Patterns, batch};
 pub(crate) struct Args {
     #[command(flatten)]
     job: Job,
-    /// Write each object at most once, however often the command is run with this key. An upload
-    /// from a file that was interrupted goes on from where it had got to
+    /// Write each object at most once, however often the command is run with this key
     #[arg(long, value_name = "K")]
     idempotency_key: Option<String>,
     /// Save nothing unless SOURCE has exactly this size. A pipe cannot otherwise tell that its

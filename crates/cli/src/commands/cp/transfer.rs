@@ -143,7 +143,8 @@ impl Copier {
                 None => kept.unwrap_or_default(),
             };
             let (source, options) = self.prepare(source, stored);
-            let put = Box::pin(other.put_parallel(&to.bucket, &to.name, source, options));
+            let origin = from.to_string();
+            let put = Box::pin(other.put_resumable((&to.bucket, &to.name), source, options, origin.as_bytes()));
             return Ok(output::written(put.await.context("on the way to the destination")?));
         }
         let mut options = CopyOptions {
@@ -188,6 +189,14 @@ impl Copier {
     }
 
     async fn download(&self, url: &Url, dest: &Location) -> anyhow::Result<ObjectInfo> {
+        match self.try_download(url, dest).await? {
+            Some(object) => Ok(object),
+            None => Box::pin(self.try_download(url, dest)).await?.context("its draft was changed"),
+        }
+    }
+
+    /// Gives `None` if it has resumed from a draft that was damaged.
+    async fn try_download(&self, url: &Url, dest: &Location) -> anyhow::Result<Option<ObjectInfo>> {
         ensure!(self.extras.size.is_none(), "--size is for uploads");
         let may_replace = self.condition != Some(Condition::Absent);
         let condition = self.condition.filter(|_| may_replace);
@@ -200,13 +209,15 @@ impl Copier {
             let parts = path.components().count().saturating_sub(self.typed_parts).max(1);
             let slash = url.name.rmatch_indices('/').nth(parts - 1);
             let untyped = &url.name[slash.map_or(0, |(at, _)| at + 1)..];
-            let staged = Staged::create(path, untyped, may_replace).await?;
-            staged.fill(download, &self.bar).await?;
+            let staged = Staged::create(path, (untyped, &object), may_replace).await?;
+            if !staged.fill(download, &self.bar).await? {
+                return Ok(None);
+            }
             staged.commit(untyped).await?;
         } else {
             local::drain(download, &local::stdout()?, &self.bar).await?;
         }
-        Ok(object)
+        Ok(Some(object))
     }
 
     async fn upload(&self, source: &Location, url: &Url) -> anyhow::Result<ObjectInfo> {
@@ -221,15 +232,18 @@ impl Copier {
         if is_stream(&file)? {
             return self.send_stream(file, url, stored).await;
         }
+        let origin = match source {
+            Local(path) => std::path::absolute(path)?.into_os_string().into_encoded_bytes(),
+            _ => b"-".into(),
+        };
         // Standard input may have been read from.
         let source = FileSource::rest_of(file)?;
         if self.extras.part.is_some() {
             return self.send(source, url, stored).await;
         }
         let (source, options) = self.prepare(source, stored);
-        let written =
-            self.dest_client().put_parallel(&url.bucket, &url.name, source, options).await?;
-        Ok(output::written(written))
+        let put = self.dest_client().put_resumable((&url.bucket, &url.name), source, options, &origin);
+        Ok(output::written(put.await?))
     }
 
     async fn send_stream(

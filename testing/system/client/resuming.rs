@@ -1,0 +1,145 @@
+//! The same `cp`, run again after it was interrupted.
+
+use std::fs;
+use std::io::{Read, copy};
+use std::net::{TcpListener, TcpStream};
+use std::os::unix::fs::FileExt;
+use std::process::Child;
+use std::thread;
+
+use bytes::Bytes;
+use keelhaul_client::Config;
+use keelhaul_lab::{MIB, random_bytes, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::shell::Shell;
+
+/// Three parts. A connection has two under way, so the first two are saved before the third begins.
+const SIZE: usize = 70 * MIB;
+
+/// Starts a command whose one connection passes only so many bytes each way.
+fn start_on_a_rationed_link(shell: &Shell, line: &str, ration: usize) -> Child {
+    let gateway = Config::load(shell.cluster.client_config()).unwrap().gateways.remove(0);
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let relay = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        let (near, far) = (listener.accept().unwrap().0, TcpStream::connect(gateway).unwrap());
+        thread::scope(|scope| {
+            for (from, mut to) in [(&near, &far), (&far, &near)] {
+                scope.spawn(move || {
+                    _ = copy(&mut from.take(ration as u64), &mut to);
+                    _ = copy(&mut { from }, &mut std::io::sink());
+                    _ = to.shutdown(std::net::Shutdown::Both);
+                });
+            }
+        });
+    });
+    let config = shell.config_with(|config| {
+        config.extend(toml::toml! {
+            gateways = [relay]
+            discover = false
+            connections = 1
+            timeout = "10m"
+        });
+    });
+    shell.spawn(&format!("{line} --config {config}"))
+}
+
+fn stop(mut copy: Child, signal: Signal) {
+    kill_process(Pid::from_child(&copy), signal).unwrap();
+    assert!(!copy.wait().unwrap().success());
+}
+
+/// Runs `line`, and says by how much `metric` has grown.
+fn moved_by(shell: &Shell, metric: &str, line: &str) -> usize {
+    let count = || shell.cluster.metric("serve", &format!("keelhaul_{metric}_bytes_total")) as usize;
+    let before = count();
+    shell.ok(line);
+    count() - before
+}
+
+const UP: &str = "cp master kh://farm/master";
+
+/// Kills an upload once it has saved a whole part.
+fn interrupted_upload() -> (Shell, Bytes) {
+    let (shell, master) = (Shell::new(), random_bytes(1, SIZE));
+    shell.write("master", &master);
+    let copy = start_on_a_rationed_link(&shell, UP, SIZE - MIB / 2);
+    wait_until("a part is saved", || shell.cluster.metric("serve", "keelhaul_uploaded_bytes_total") > (65 * MIB) as f64);
+    stop(copy, Signal::KILL);
+    (shell, master)
+}
+
+#[test]
+fn an_upload_goes_on_and_leaves_no_parts_and_is_made_again_once_it_has_finished() {
+    let (shell, master) = interrupted_upload();
+    assert!(moved_by(&shell, "uploaded", UP) <= SIZE - 32 * MIB);
+    assert!(shell.bytes("cat kh://farm/master") == master);
+    assert_eq!(shell.ok("upload ls kh://farm"), "");
+
+    shell.ok("rm kh://farm/master");
+    shell.ok(UP);
+    assert!(shell.bytes("cat kh://farm/master") == master);
+}
+
+#[test]
+fn an_upload_keeps_no_byte_that_its_file_has_since_changed() {
+    let (shell, master) = interrupted_upload();
+    let mut edited = master[..SIZE - MIB].to_vec();
+    [0, 32 * MIB, 64 * MIB].into_iter().for_each(|at| edited[at] ^= 1);
+    shell.write("master", &edited);
+    shell.ok(UP);
+    assert!(shell.bytes("cat kh://farm/master") == edited);
+    assert_eq!(shell.ok("upload ls kh://farm"), "");
+}
+
+const DOWN: &str = "cp kh://farm/master down/master";
+
+/// Stops a download that has over half of its object, and gives its draft.
+fn interrupted_download(signal: Signal) -> (Shell, Bytes, fs::File) {
+    let (shell, master) = (Shell::new(), random_bytes(1, SIZE));
+    shell.write("master", &master);
+    shell.write("down/master", "old");
+    shell.ok(UP);
+    let copy = start_on_a_rationed_link(&shell, DOWN, 50 * MIB);
+    let draft = || {
+        let mut files = fs::read_dir(shell.path("down")).unwrap().flatten();
+        files.find(|it| it.metadata().is_ok_and(|it| it.len() > 48 * MIB as u64))
+    };
+    wait_until("most of it has come", || draft().is_some());
+    stop(copy, signal);
+    assert_eq!(fs::read(shell.path("down/master")).unwrap(), b"old");
+    let draft = fs::File::options().write(true).open(draft().unwrap().path()).unwrap();
+    (shell, master, draft)
+}
+
+fn assert_has_only(shell: &Shell, bytes: &[u8]) {
+    assert!(shell.tree("down") == [("master".into(), bytes.to_vec())]);
+}
+
+#[test]
+fn a_download_goes_on_and_leaves_no_draft() {
+    for signal in [Signal::TERM, Signal::KILL] {
+        let (shell, master, _) = interrupted_download(signal);
+        assert!(moved_by(&shell, "downloaded", DOWN) < SIZE - 30 * MIB);
+        assert_has_only(&shell, &master);
+    }
+}
+
+#[test]
+fn p4_f_a_download_whose_draft_was_damaged_starts_again() {
+    let (shell, master, draft) = interrupted_download(Signal::KILL);
+    draft.write_all_at(&[!master[MIB]], MIB as u64).unwrap();
+    shell.ok(DOWN);
+    assert_has_only(&shell, &master);
+}
+
+#[test]
+fn p4_d_a_download_keeps_nothing_of_an_object_that_has_been_replaced() {
+    let (shell, ..) = interrupted_download(Signal::TERM);
+    let newer = random_bytes(2, SIZE);
+    shell.write("master", &newer);
+    shell.ok(UP);
+    shell.ok(DOWN);
+    assert_has_only(&shell, &newer);
+}
