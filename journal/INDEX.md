@@ -60,6 +60,7 @@
 - [A storage node that is removed while it is dead counts as an empty disk](giving-up-dead-nodes.md). Two dead nodes could never be removed.
 - [The health report reads every key range, and compares storage nodes' epochs with the map](health-by-observation.md). A shard that had been made anew passed for healthy.
 - [The health report is made afresh for each request](health-report.md). Scripts wipe the next node as soon as they see "healthy".
+- [A call that is late gets a rival at another gateway](hedging-calls.md). Pings said nothing of a gateway that half works, and cancelling fed overloads.
 - [Repair goes by the idle time of each disk that it uses](idle-time-repair.md). One rate was too fast for a spinning disk, and too slow for an idle one.
 - [A pipe's bytes stay in memory until they are durable](keeping-a-pipes-bytes.md). Asking for a checkpoint early keeps a slow link busy.
 - [Moving a placement group is a repair](moving-a-group.md). So there is no progress to record or recover.

@@ -47,9 +47,12 @@ A cancelled attempt in a paused gateway's socket was already such a loser. Hedgi
 
 So an upload with no small call beside it still waits for the gateway's word, about 2 s.
 
-## A wrong guess
+## Wrong guesses
 
 That a connection's own queue could be told by the old test, of 64 KiB moved and a late ping. In the first 100 ms of a burst on a slow link nothing
 has moved that far, and 97 of 100 gets were sent twice. A body that is only waiting its turn is now never late, however young its queue.
+
+That histories could stay as they were. They numbered attempts as they ended, and the checker takes a call to begin with the first. When the first
+attempt won, its rival ended before it, and a list seemed to have begun 100 ms later than it had: a stale read that was none. They are now in order of start.
 
 **Topic:** Failure, repair and collection. Pings said nothing of a gateway that half works, and cancelling fed overloads.

@@ -300,6 +300,8 @@ impl<'a> Operation<'a> {
             intended_ns: if call.resend { call.started } else { self.intended }.into(),
         };
         let mut attempts = trace.take();
+        // They were reported as they ended, and a rival may end before the attempt that it raced.
+        attempts.sort_by_key(|attempt| attempt.start_ns);
         if attempts.is_empty() {
             attempts.push(Attempt::never_sent(self.connection.place, call.started));
         }

@@ -10,7 +10,6 @@ use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
 use crate::download::Downloads;
-use crate::hedge::Hedges;
 use crate::pool::Pool;
 use crate::retry::{Limits, Retry, SharedBudget};
 use crate::{Config, Error, Key, Observer, Result, memory};
@@ -37,7 +36,6 @@ pub struct Client {
 
 pub(crate) struct Shared {
     pool: Arc<Pool>,
-    budget: Budget,
     /// The parent of each replayable upload's account.
     pub(crate) uploads: Account,
     /// For the parts that parallel puts send, and the ranges that downloads fetch, beside their first.
@@ -45,7 +43,6 @@ pub(crate) struct Shared {
     pub(crate) downloads: Arc<Downloads>,
     pub(crate) release_after: Option<Duration>,
     pub(crate) retry_budget: SharedBudget,
-    pub(crate) hedges: Hedges,
     /// Stops the background work when it is dropped.
     _tasks: JoinSet<()>,
 }
@@ -105,12 +102,10 @@ impl Builder {
         let shared = Shared {
             pool,
             uploads: budget.account(""),
-            budget,
             extra_parts: Semaphore::new(EXTRA_PARTS_PER_CONNECTION * config.connections),
             downloads,
             release_after,
             retry_budget: SharedBudget::new(),
-            hedges: Hedges::new(),
             _tasks: tasks,
         };
         let limits = Limits { timeout: config.timeout, deadline: None };
@@ -241,7 +236,7 @@ impl Client {
 
     /// The memory that this client's streams draw on.
     pub fn budget(&self) -> &Budget {
-        &self.shared.budget
+        &self.pool().budget
     }
 
     /// A fresh idempotency key, for a write that the application may want to send again.

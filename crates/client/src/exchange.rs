@@ -14,8 +14,8 @@ use crate::doubt::NoEffect;
 use crate::error::Fault;
 use crate::first_frame::FirstFrame;
 use crate::hedge::Entrant;
-use crate::pool::{Link, Outstanding, Presence};
-use crate::{Attempt, AttemptOutcome, Client, Key, Observer};
+use crate::pool::{Link, Outstanding, Pool, Presence};
+use crate::{Attempt, AttemptOutcome, Key, Observer};
 
 /// An open stream. Dropping it cancels the attempt.
 pub(crate) struct Exchange {
@@ -89,8 +89,8 @@ impl Exchange {
     }
 
     /// Whether it may only be waiting behind this client's own bytes, to which a rival would add.
-    pub(crate) fn waits_its_turn(&self, client: &Client) -> bool {
-        self.link().is_some_and(|link| client.pool().is_queued(&link, &self.stream.place()))
+    pub(crate) fn waits_its_turn(&self, pool: &Pool) -> bool {
+        self.link().is_some_and(|link| pool.is_queued(&link, &self.stream.place()))
     }
 
     /// A download's head has come. How long the rest takes is up to its reader.
@@ -168,7 +168,8 @@ impl Exchange {
     pub(crate) fn fail(mut self, fault: &Fault, proof: Option<&NoEffect>) {
         self.stream.cancel();
         // One that the client has cancelled counts for as long as it has taken.
-        let is_in_vain = !fault.is_final() && !matches!(fault, Fault::Fatal(it) if it.kind() == ErrorKind::Cancelled);
+        let is_in_vain = !fault.is_final()
+            && !matches!(fault, Fault::Fatal(it) if it.kind() == ErrorKind::Cancelled);
         if let Some(outstanding) = self.outstanding.take().filter(|_| is_in_vain) {
             outstanding.was_in_vain();
         }

@@ -7,9 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::OptionFuture;
+use keelhaul_model::ErrorKind;
 use keelhaul_model::limits::{FIRST_QUESTION, SECOND_QUESTION};
 use keelhaul_model::object::{IdempotencyKey, Request, request};
-use keelhaul_model::ErrorKind;
 use keelhaul_mux::{Block, MAX_MESSAGE, Place};
 use parking_lot::Mutex;
 use prost::Message;
@@ -264,7 +264,7 @@ impl Operation {
         exchange: &mut Exchange,
         goal: Goal,
     ) -> Result<Option<Bytes>, Fault> {
-        let reply = self.wait("an answer", exchange.race(&self.client, goal)).await;
+        let reply = self.wait("an answer", exchange.race(self.client.pool(), goal)).await;
         self.place = exchange.stream.place();
         reply
     }
@@ -290,8 +290,8 @@ impl Operation {
         };
         let mut operation = request(key);
         let question = if self.asks_again { SECOND_QUESTION } else { FIRST_QUESTION };
-        let is_question =
-            self.key().is_some_and(Key::needs_binding) && bind_to_no_bucket(&mut operation, question);
+        let is_question = self.key().is_some_and(Key::needs_binding)
+            && bind_to_no_bucket(&mut operation, question);
         self.doubt.note_request(&operation);
         let frame = FirstFrame {
             undated: if let Effect::Undated(id) = self.effect { Some(id) } else { None },
@@ -350,7 +350,8 @@ impl Operation {
     pub(crate) async fn wait_briefly<T>(&self, future: impl Future<Output = T>) -> Option<T> {
         // The clock is read only if there is a wait.
         let brief = async {
-            sleep_until(self.retry.limit().min(tokio::time::Instant::now() + LEAST_DELAY / 2)).await;
+            sleep_until(self.retry.limit().min(tokio::time::Instant::now() + LEAST_DELAY / 2))
+                .await;
         };
         tokio::select! {
             biased;

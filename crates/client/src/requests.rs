@@ -313,7 +313,9 @@ impl Operation {
                 Opening { is_page, ..Opening::without_body(is_page, reply != Reply::SlowAnswer) };
             let mut exchange = self.open(&request, opening).await?;
             let bytes = match reply {
-                Reply::Answer => self.race(&mut exchange, Goal::Answer).await.map(Option::unwrap_or_default),
+                Reply::Answer => {
+                    self.race(&mut exchange, Goal::Answer).await.map(Option::unwrap_or_default)
+                }
                 Reply::SlowAnswer => self.slow_answer(&exchange, &mut furthest).await,
                 Reply::Body => match self.race(&mut exchange, Goal::Head).await {
                     Ok(_) => self.wait("an answer", read_document(&exchange)).await,

@@ -102,7 +102,9 @@ fn o_80_a_gateway_that_half_works_delays_no_call_and_no_write_takes_effect_twice
     let mut races = [("race: put", 0), ("race: delete", 0), ("race: with a condition", 0)];
     for_each_seed(0..4, 2, run, |seed, report| {
         assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
-        races.iter_mut().for_each(|(it, count)| *count += report["counts"][*it].as_u64().unwrap_or(0));
+        races
+            .iter_mut()
+            .for_each(|(it, count)| *count += report["counts"][*it].as_u64().unwrap_or(0));
     });
     assert!(races.iter().all(|(_, count)| *count > 0), "{races:?}");
 }

@@ -52,7 +52,8 @@ fn stop(mut copy: Child, signal: Signal) {
 
 /// Runs `line`, and says by how much `metric` has grown.
 fn moved_by(shell: &Shell, metric: &str, line: &str) -> usize {
-    let count = || shell.cluster.metric("serve", &format!("keelhaul_{metric}_bytes_total")) as usize;
+    let count =
+        || shell.cluster.metric("serve", &format!("keelhaul_{metric}_bytes_total")) as usize;
     let before = count();
     shell.ok(line);
     count() - before
@@ -65,7 +66,9 @@ fn interrupted_upload() -> (Shell, Bytes) {
     let (shell, master) = (Shell::new(), random_bytes(1, SIZE));
     shell.write("master", &master);
     let copy = start_on_a_rationed_link(&shell, UP, SIZE - MIB / 2);
-    wait_until("a part is saved", || shell.cluster.metric("serve", "keelhaul_uploaded_bytes_total") > (65 * MIB) as f64);
+    wait_until("a part is saved", || {
+        shell.cluster.metric("serve", "keelhaul_uploaded_bytes_total") > (65 * MIB) as f64
+    });
     stop(copy, Signal::KILL);
     (shell, master)
 }

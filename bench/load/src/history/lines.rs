@@ -212,7 +212,7 @@ impl<'a> Verdict<'a> {
 }
 
 /// Nanoseconds since 1970.
-#[derive(Clone, Copy, Serialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(crate) struct Moment(u64);
 
 impl From<Instant> for Moment {

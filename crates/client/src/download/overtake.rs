@@ -53,7 +53,8 @@ impl Download {
         let step = if is_small { Step::Read } else { Step::Transfer };
         // With no credit, it is waiting for this client's memory.
         let has_excuse = || {
-            let excuse = |it: &Exchange| it.stream.peer_credit() == 0 || it.waits_its_turn(client);
+            let excuse =
+                |it: &Exchange| it.stream.peer_credit() == 0 || it.waits_its_turn(client.pool());
             self.inflow.with(excuse).unwrap_or(true)
         };
         let open = |link: &_| {
@@ -64,7 +65,7 @@ impl Download {
         };
         let mut gateways = vec![own];
         loop {
-            let waiter = Waiter { client, step, since, gateways: &gateways };
+            let waiter = Waiter { pool: client.pool(), step, since, gateways: &gateways };
             let mut rival = waiter.until_late(has_excuse, open).await;
             // Once the head has been taken, this waits for a block.
             if let Ok(Some(head)) = rival.stream.head().await

@@ -7,57 +7,27 @@
 
 mod policy;
 mod race;
+mod shared;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::RetryBudget;
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use self::policy::patience;
 pub(crate) use self::policy::{Elsewhere, LEAST_DELAY, Step, has_outrun};
-use self::policy::{Usual, patience};
 pub(crate) use self::race::{Entrant, Goal};
-use crate::Client;
-use crate::pool::Link;
+pub(crate) use self::shared::Hedges;
+use crate::pool::{Link, Pool};
 
 /// How soon an attempt that is late looks again for a gateway, a slot or the budget. One that has
 /// waited for long looks less often, since an overload makes thousands late.
 const LOOK_AGAIN: Duration = Duration::from_millis(10);
 const LOOKS_PER_DOUBLING: u32 = 8;
 
-/// What all of a client's races share.
-pub(crate) struct Hedges {
-    budget: RetryBudget,
-    /// By [`Step`]. That of transfers stays as it began.
-    usual: [Mutex<Usual>; 4],
-}
-
-impl Hedges {
-    /// Rivals that do not win add a fiftieth to the load, once a burst has been spent that covers every
-    /// stream of two connections. More would prolong an overload.
-    const CALLS_PER_RIVAL: u32 = 50;
-    const BURST: u32 = 256;
-
-    pub(crate) fn new() -> Self {
-        let budget = RetryBudget::new(Self::CALLS_PER_RIVAL, Self::BURST);
-        Self { budget, usual: Default::default() }
-    }
-
-    fn delay(&self, step: Step) -> Duration {
-        self.usual[step as usize].lock().delay()
-    }
-
-    /// An attempt has been answered in `took`.
-    fn record(&self, step: Step, took: Duration) {
-        self.usual[step as usize].lock().record(took);
-        self.budget.earn();
-    }
-}
-
 /// An attempt that waits for its gateway.
 pub(crate) struct Waiter<'a> {
-    pub(crate) client: &'a Client,
+    pub(crate) pool: &'a Pool,
     pub(crate) step: Step,
     pub(crate) since: Instant,
     /// No rival goes to these.
@@ -72,7 +42,7 @@ impl Waiter<'_> {
         has_excuse: impl Fn() -> bool,
         open: impl Fn(&Arc<Link>) -> Option<T>,
     ) -> T {
-        let (pool, hedges) = (self.client.pool(), &self.client.shared.hedges);
+        let (pool, hedges) = (self.pool, &self.pool.hedges);
         loop {
             let (waited, usual) = (self.since.elapsed(), hedges.delay(self.step));
             let early = patience(self.step, usual, Elsewhere::default()).saturating_sub(waited);

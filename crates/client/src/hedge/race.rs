@@ -17,7 +17,8 @@ use crate::doubt::{NoEffect, is_result};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::first_frame::FirstFrame;
-use crate::{Client, Error, memory};
+use crate::pool::Pool;
+use crate::{Error, memory};
 
 /// What an attempt must bring to have answered.
 #[derive(Clone, Copy)]
@@ -90,7 +91,7 @@ impl Entrant {
     }
 
     /// Runs until `own`, which may by then be another attempt, has the reply that ends the race.
-    async fn run(&mut self, own: &mut Exchange, client: &Client, goal: Goal) -> Reply {
+    async fn run(&mut self, own: &mut Exchange, pool: &Pool, goal: Goal) -> Reply {
         self.gateways.push(own.gateway.clone());
         loop {
             let all = || std::iter::once(&*own).chain(&self.rivals);
@@ -103,10 +104,10 @@ impl Entrant {
             });
             let latest = all().max_by_key(|it| it.began).expect("there is its own");
             let waiter =
-                Waiter { client, step: self.step, since: latest.began, gateways: &self.gateways };
+                Waiter { pool, step: self.step, since: latest.began, gateways: &self.gateways };
             let may_grow = self.frame.is_some() && all().count() < MOST_ATTEMPTS;
             let holds_body = self.frame.as_ref().is_some_and(|it| !it.body.is_empty());
-            let has_excuse = || all().any(|it| it.waits_its_turn(client));
+            let has_excuse = || all().any(|it| it.waits_its_turn(pool));
             let open = |link: &_| own.rival(link, self.frame.as_ref()?, self.limit);
             let (index, reply) = tokio::select! {
                 biased;
@@ -116,7 +117,7 @@ impl Entrant {
                     self.rivals.push(rival);
                     continue;
                 }
-                () = memory::shortage_or(client.budget(), None), if holds_body => {
+                () = memory::shortage_or(&pool.budget, None), if holds_body => {
                     self.frame = None;
                     continue;
                 }
@@ -128,7 +129,7 @@ impl Entrant {
                 sequel(fault, self.may_take_effect, is_result(fault, self.is_set))
             });
             if sequel == Sequel::Ends {
-                self.blame_the_outrun(own, client);
+                self.blame_the_outrun(own, pool);
                 return reply;
             }
             let (Some(mut other), Err(fault)) = (self.rivals.pop(), &reply) else { return reply };
@@ -139,11 +140,11 @@ impl Entrant {
     }
 
     /// A rival that has outrun an earlier attempt was no extra load, and gets its price back.
-    fn blame_the_outrun(&self, winner: &Exchange, client: &Client) {
+    fn blame_the_outrun(&self, winner: &Exchange, pool: &Pool) {
         let took = winner.began.elapsed();
         for loser in self.rivals.iter().filter(|it| has_outrun(took, it.began.elapsed())) {
-            client.pool().was_outrun(&loser.gateway);
-            client.shared.hedges.budget.grant(1);
+            pool.was_outrun(&loser.gateway);
+            pool.hedges.budget.grant(1);
         }
     }
 }
@@ -161,7 +162,7 @@ impl Goal {
 impl Exchange {
     /// Waits for the `goal`. If that is late, and the attempt may have rivals, it is afterwards
     /// whichever of them has answered.
-    pub(crate) async fn race(&mut self, client: &Client, goal: Goal) -> Reply {
+    pub(crate) async fn race(&mut self, pool: &Pool, goal: Goal) -> Reply {
         let Some(step) = self.entrant.as_ref().map(|it| it.step) else {
             return poll_fn(|cx| goal.poll(self, cx)).await;
         };
@@ -169,10 +170,10 @@ impl Exchange {
         let reply = match timeout(LEAST_DELAY / 2, poll_fn(|cx| goal.poll(self, cx))).await {
             Ok(reply) => reply,
             // Boxed, so that the many calls that are never late do not carry room for it.
-            Err(_) => Box::pin(Running::of(self).run(client, goal)).await,
+            Err(_) => Box::pin(Running::of(self).run(pool, goal)).await,
         };
         if reply.as_ref().err().is_none_or(Fault::is_final) {
-            client.shared.hedges.record(step, self.began.elapsed());
+            pool.hedges.record(step, self.began.elapsed());
         }
         self.entrant.iter_mut().for_each(|it| it.end());
         reply
@@ -190,8 +191,8 @@ impl<'a> Running<'a> {
         Self { entrant: own.entrant.take(), own }
     }
 
-    async fn run(mut self, client: &Client, goal: Goal) -> Reply {
-        self.entrant.as_mut().expect("only an entrant races").run(self.own, client, goal).await
+    async fn run(mut self, pool: &Pool, goal: Goal) -> Reply {
+        self.entrant.as_mut().expect("only an entrant races").run(self.own, pool, goal).await
     }
 }
 

@@ -75,7 +75,8 @@ impl Client {
             // A plain put that takes over must not go on in a later bucket.
             self.bind_put(bucket, name, &mut options.key).await?;
             // Boxed, so that the many small puts do not carry room for it.
-            match Box::pin(self.put_in_parts((bucket, name), &source, size, &options, finder)).await {
+            match Box::pin(self.put_in_parts((bucket, name), &source, size, &options, finder)).await
+            {
                 Ok(Some(written)) => return Ok(written),
                 Ok(None) => options.resume = true,
                 Err(error) if is_settled_by_put(&error) => options.resume = options.key.is_some(),
@@ -211,7 +212,9 @@ impl Multipart {
         } else if resume {
             // On a slow link a part takes minutes, and its checkpoint is found only by its key.
             let key = Some(Key::new(format!("part {number} of {}", self.id)).passing());
-            return self.put_part_with(number, slice, PutOptions { key, resume, ..Default::default() }).await;
+            return self
+                .put_part_with(number, slice, PutOptions { key, resume, ..Default::default() })
+                .await;
         }
         self.put_part(number, slice, None).await
     }

@@ -44,6 +44,7 @@ use self::route::Candidate;
 pub(crate) use self::route::Route;
 use self::spares::Spares;
 pub(crate) use self::spares::{Presence, Transfer};
+use crate::hedge::Hedges;
 use crate::stripe::StripeSize;
 use crate::{Config, Error, Observer, Result};
 
@@ -60,6 +61,8 @@ pub(crate) struct Pool {
     detour: Detour,
     spares: Spares,
     pub(crate) turns: Turns,
+    pub(crate) hedges: Hedges,
+    pub(crate) budget: Budget,
     /// A permit for each stream that may keep a version for a reader of ranges.
     pub(crate) keeping: Semaphore,
     pub(crate) pulse: Arc<Pulse>,
@@ -115,6 +118,8 @@ impl Pool {
             detour: Detour::default(),
             spares: Spares::default(),
             turns: Turns::new(),
+            hedges: Hedges::new(),
+            budget: budget.clone(),
             keeping: Semaphore::new(KEEPING_STREAMS),
             pulse: Arc::new(Pulse::new()),
             directory: Directory::new(config, budget)?,
@@ -282,8 +287,7 @@ impl Pool {
         open: impl Fn(&Link) -> Open,
     ) -> (ClientStream, Arc<Link>) {
         let good_link = || self.links().find(|it| it.is_good());
-        let (stream, link) =
-            self.spares.open(transfer, &self.directory, good_link, open).await;
+        let (stream, link) = self.spares.open(transfer, &self.directory, good_link, open).await;
         // The monitor watches over the streams of these.
         let mut watched = self.subchannels[link.subchannel].retiring.lock();
         if !watched.iter().any(|it| Arc::ptr_eq(it, &link)) {

@@ -58,7 +58,8 @@ impl Spares {
             let opened = self.opened.load(Relaxed);
             sleep(SETTLE_TIME).await;
             // Transfers that move say nothing: one may go on for ever beside those that wait for each other.
-            let is_stuck = || Arc::strong_count(opposite) > 1 && self.opened.load(Relaxed) == opened;
+            let is_stuck =
+                || Arc::strong_count(opposite) > 1 && self.opened.load(Relaxed) == opened;
             let beside = || good_link().filter(|_| is_stuck());
             let Some(link) = self.link(transfer, directory, beside).await else { continue };
             if let Ok(stream) = link.open(|| open(&link), false).await {

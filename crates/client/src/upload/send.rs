@@ -98,13 +98,16 @@ impl<'a, S: Source> Sender<'a, S> {
     async fn answer(&mut self) -> Result<Bytes, Fault> {
         if self.exchange.entrant.is_none() {
             let (mut outflow, listener) = self.outflow();
-            return outflow.wait("the commit", listener.unless_stuck(listener.stream.answer())).await;
+            return outflow
+                .wait("the commit", listener.unless_stuck(listener.stream.answer()))
+                .await;
         }
         let (Operation { client, retry, .. }, Body { sums, gone, .. }) =
             (&mut *self.operation, &mut *self.body);
         let place = self.exchange.stream.place();
         let mut outflow = Outflow { retry, place, queued_to: sums.sent.size, gone };
-        let answer = outflow.wait("the commit", self.exchange.race(client, Goal::Answer)).await?;
+        let answer =
+            outflow.wait("the commit", self.exchange.race(client.pool(), Goal::Answer)).await?;
         Ok(answer.unwrap_or_default())
     }
 
@@ -314,7 +317,9 @@ impl<'a, S: Source> Sender<'a, S> {
             // no memory of ours, so waiting for one cannot.
             ask(listener.stream, held.ran_short(sent));
             let before = held.bytes();
-            listener.on_note(outflow.wait("a checkpoint", listener.unless_stuck(listener.stream.note())).await)?;
+            listener.on_note(
+                outflow.wait("a checkpoint", listener.unless_stuck(listener.stream.note())).await,
+            )?;
             if listener.backlog.as_ref().is_some_and(|backlog| backlog.bytes() < before) {
                 outflow.retry.progress();
             }

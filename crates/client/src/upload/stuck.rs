@@ -29,14 +29,14 @@ pub(super) async fn unless_stuck<T>(
 }
 
 async fn until_stuck(client: &Client, exchange: &Exchange) {
-    let gateways = &[exchange.gateway.clone()];
+    let gateways = std::slice::from_ref(&exchange.gateway);
     loop {
         let (since, queued) = (Instant::now(), exchange.stream.queued());
         sleep(ANSWER_TIME).await;
         let has_moved = || exchange.stream.queued() < queued;
         let is_in_trouble = || exchange.link().is_some_and(|link| link.is_in_trouble());
-        let has_excuse = || !is_in_trouble() || exchange.waits_its_turn(client);
-        let waiter = Waiter { client, step: Step::Transfer, since, gateways };
+        let has_excuse = || !is_in_trouble() || exchange.waits_its_turn(client.pool());
+        let waiter = Waiter { pool: client.pool(), step: Step::Transfer, since, gateways };
         if !has_moved()
             && is_in_trouble()
             && waiter.until_late(has_excuse, |it| (!it.is_in_trouble()).then(|| !has_moved())).await

@@ -92,7 +92,8 @@ impl Place {
 
     /// How many of the stream's blocks have yet to leave.
     pub fn queued(&self) -> u32 {
-        let queued = |shared: Arc<Shared>| shared.with(|state| Some(state.stream(self.1)?.queued()));
+        let queued =
+            |shared: Arc<Shared>| shared.with(|state| Some(state.stream(self.1)?.queued()));
         self.0.upgrade().and_then(queued).unwrap_or(0)
     }
 }

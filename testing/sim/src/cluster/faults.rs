@@ -188,23 +188,10 @@ pub(super) async fn inflict(world: &World, kind: Kind, victim: &Rc<Machine>, tim
             let loss = kernel::pick(&[0.02, 0.1, 0.3]);
             on_link(victim, time, |link, is_on| link.loss = if is_on { loss } else { 0.0 }).await;
         }
-        Kind::LacksShard | Kind::LacksStorage => {
-            let lacked = match kind {
-                Kind::LacksShard => kernel::pick(&world.shards()),
-                _ => world.with_role(Some(Role::Storage)),
-            };
-            cut(lacked.iter().map(|it| it.ip).flat_map(both_ways).collect(), time).await;
-        }
-        Kind::NarrowLink => {
-            on_link(victim, time, |link, is_on| link.drops_large_packets = is_on).await;
-        }
-        Kind::FlappingLink => {
-            for _ in 0..=time.as_secs() {
-                let half = time.min(Duration::from_secs(1)) / 2;
-                cut(others().flat_map(both_ways).collect(), half).await;
-                sleep(half).await;
-            }
-        }
+        Kind::LacksShard => cut_from(victim, &kernel::pick(&world.shards()), time).await,
+        Kind::LacksStorage => cut_from(victim, &world.with_role(Some(Role::Storage)), time).await,
+        Kind::NarrowLink => on_link(victim, time, |it, is_on| it.drops_large_packets = is_on).await,
+        Kind::FlappingLink => flap(others().flat_map(both_ways).collect(), time).await,
         Kind::ClockSkew => {
             let ms = kernel::pick(&SKEWS_MS) * if kernel::chance(0.5) { 1 } else { -1 };
             tracing::info!("the clock of {} moves by {ms} ms", victim.name);
@@ -261,6 +248,19 @@ async fn cut(paths: Vec<(IpAddr, IpAddr)>, time: Duration) {
     network().cut(&paths);
     sleep(time).await;
     network().mend(&paths);
+}
+
+async fn cut_from(victim: &Machine, others: &[Rc<Machine>], time: Duration) {
+    cut(others.iter().flat_map(|it| [(victim.ip, it.ip), (it.ip, victim.ip)]).collect(), time)
+        .await;
+}
+
+async fn flap(paths: Vec<(IpAddr, IpAddr)>, time: Duration) {
+    let half = time.min(Duration::from_secs(1)) / 2;
+    for _ in 0..=time.as_secs() {
+        cut(paths.clone(), half).await;
+        sleep(half).await;
+    }
 }
 
 async fn on_link(victim: &Machine, time: Duration, set: impl Fn(&mut Link, bool)) {

@@ -42,7 +42,8 @@ pub(super) async fn play(world: &World, operator: &Operator<'_>) {
     let fault = &Cell::new(None);
     let time = async |(connection, (size, rest, most)): (usize, (usize, Duration, Duration))| loop {
         sleep(rest.mul_f64(kernel::fraction())).await;
-        let (took, fault) = (load::time_a_round(&client.on_connection(connection), size).await, fault.get());
+        let (took, fault) =
+            (load::time_a_round(&client.on_connection(connection), size).await, fault.get());
         require!(took <= most, Check::Promptness, "{size} bytes took {took:?}, after {fault:?}");
     };
     let faults = async {

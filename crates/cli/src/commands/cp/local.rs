@@ -73,7 +73,10 @@ impl<'a> Staged<'a> {
                 }
                 None => {
                     let mut builder = tempfile::Builder::new();
-                    builder.prefix(DRAFT.0).suffix(DRAFT.1).permissions(Permissions::from_mode(mode));
+                    builder
+                        .prefix(DRAFT.0)
+                        .suffix(DRAFT.1)
+                        .permissions(Permissions::from_mode(mode));
                     (builder.tempfile_in(files::folder_of(dest))?, None)
                 }
             };

@@ -54,7 +54,11 @@ struct Record {
 impl Resumable {
     /// The draft of `object` for `dest`, with its path. There is none if the object is small, or another
     /// download has that draft. Whatever an earlier one has left of another object is removed.
-    pub(super) fn open(dest: &Path, object: &ObjectInfo, mode: u32) -> Option<(Self, File, PathBuf)> {
+    pub(super) fn open(
+        dest: &Path,
+        object: &ObjectInfo,
+        mode: u32,
+    ) -> Option<(Self, File, PathBuf)> {
         let mut name = BodySum::default();
         name.update(dest.file_name()?.as_bytes());
         let beside = |kind| format!("{}{:016x}{kind}{}", DRAFT.0, name.checksum, DRAFT.1);
@@ -157,7 +161,9 @@ impl Record {
 fn open_own(path: &Path, dest: &Path, mode: Option<u32>) -> Option<File> {
     let mut options = File::options();
     options.read(true).write(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
-    if let Some(made) = mode.and_then(|it| options.clone().create_new(true).mode(it).open(path).ok()) {
+    if let Some(made) =
+        mode.and_then(|it| options.clone().create_new(true).mode(it).open(path).ok())
+    {
         return Some(made);
     }
     let file = options.open(path).ok()?;
@@ -206,14 +212,18 @@ mod tests {
         for other in [object(LEAST_BYTES, 8), object(5, 7)] {
             let (folder, dest) = interrupted();
             let opened = Resumable::open(&dest, &other, 0o644);
-            assert!(opened.is_none_or(|it| it.0.has().is_empty() && it.1.metadata().unwrap().len() == 0));
+            assert!(
+                opened
+                    .is_none_or(|it| it.0.has().is_empty() && it.1.metadata().unwrap().len() == 0)
+            );
             assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
         }
     }
 
     #[test]
     fn a_link_in_place_of_a_draft_is_not_written_through() {
-        let links: [fn(PathBuf, PathBuf) -> io::Result<()>; 2] = [std::os::unix::fs::symlink, fs::hard_link];
+        let links: [fn(PathBuf, PathBuf) -> io::Result<()>; 2] =
+            [std::os::unix::fs::symlink, fs::hard_link];
         for link in links {
             let (folder, dest) = interrupted();
             let path = Resumable::open(&dest, &object(LEAST_BYTES, 7), 0o644).unwrap().2;

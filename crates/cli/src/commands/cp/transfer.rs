@@ -144,7 +144,12 @@ impl Copier {
             };
             let (source, options) = self.prepare(source, stored);
             let origin = from.to_string();
-            let put = Box::pin(other.put_resumable((&to.bucket, &to.name), source, options, origin.as_bytes()));
+            let put = Box::pin(other.put_resumable(
+                (&to.bucket, &to.name),
+                source,
+                options,
+                origin.as_bytes(),
+            ));
             return Ok(output::written(put.await.context("on the way to the destination")?));
         }
         let mut options = CopyOptions {
@@ -242,7 +247,8 @@ impl Copier {
             return self.send(source, url, stored).await;
         }
         let (source, options) = self.prepare(source, stored);
-        let put = self.dest_client().put_resumable((&url.bucket, &url.name), source, options, &origin);
+        let put =
+            self.dest_client().put_resumable((&url.bucket, &url.name), source, options, &origin);
         Ok(output::written(put.await?))
     }
 

@@ -123,10 +123,14 @@ impl History {
         }
         count(format!("call: {}", result["status"].as_str().unwrap_or_default()));
         tracing::debug!("CALL {request} {result} {}", json!(attempts));
+        attempts.sort_by_key(|attempt| attempt["start_ns"].as_u64());
         let overlap = |pair: &[Value]| {
-            pair[1]["start_ns"].as_u64().is_some_and(|it| Some(it + 1000) < pair[0]["end_ns"].as_u64())
+            pair[1]["start_ns"]
+                .as_u64()
+                .is_some_and(|it| Some(it + 1000) < pair[0]["end_ns"].as_u64())
         };
-        if is_write(&request) && result["status"] != "cancelled" && attempts.windows(2).any(overlap) {
+        if is_write(&request) && result["status"] != "cancelled" && attempts.windows(2).any(overlap)
+        {
             count(RACES[usize::from(request["op"] == "delete")]);
             request.get("condition").inspect(|_| count(RACES[2]));
         }
