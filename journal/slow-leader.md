@@ -4,8 +4,8 @@ A catalog shard's leader compares its own commits with what each follower could 
 to one that would be three times as fast. Raft alone would keep a slow leader for ever, and no other
 member can answer in its place.
 
-**Status:** decided in the first version, and still in force. The rule was made for the etcd member,
-and the details here are from then. [The Raft shard](catalog-on-raft.md) kept the idea.
+**Status:** decided in the first version, for the etcd member. [The Raft shard](catalog-on-raft.md) kept the idea.
+**Replaced** by [trials](leaders-on-trial.md).
 
 ## The problem
 

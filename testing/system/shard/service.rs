@@ -148,7 +148,7 @@ async fn a_leader_on_a_slow_link_hands_over() {
         (shard.wait_until_healthy().await != slow).then_some(())
     };
     eventually_some("another member leads", has_moved).await;
-    assert!(shard.members[slow].has_said(&["handing over"]));
+    assert!(shard.members.iter().any(|member| member.has_said(&["claiming the lead"])));
     ledger.verify(&shard).await;
 }
 

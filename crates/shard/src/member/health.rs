@@ -1,31 +1,15 @@
-//! What members measure about each other: who would commit fastest, and who is out of room.
+//! What members measure about each other: who answers, who would commit fastest, and who is out of room.
 //!
-//! Raft passes over a slow follower, but replaces a leader only when it is silent. So each member
-//! pings the others, and works out how long a commit would take if it led: the longer of its own
-//! sync, and the round trip and sync of the follower that would complete its majority.
+//! Each member pings the others, and works out how long a commit would take if it led. A leader that is
+//! asked to stop hands over to the fastest.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
-
-use keelhaul_model::Term;
 
 use super::{MemberId, Ping, Pong, Settings};
 
 /// A read that takes this long is stuck. Less would blame a disk for a long scan on a busy machine.
 pub(super) const STUCK_AFTER: Duration = Duration::from_secs(2);
-/// A leader hands over when, in so many rounds of pings in a row, another member would be so many
-/// times as fast and would save each commit so long. Under overload, each round less makes a needless
-/// hand-over ten times as likely.
-const SLOW_ROUNDS: u32 = 6;
-const STUCK_ROUNDS: u32 = 4;
-const TIMES_AS_FAST: u32 = 3;
-const LEAST_SAVING: Duration = Duration::from_millis(10);
-/// The others count with their worst time in so many rounds. On overloaded disks a sync's time varies
-/// tenfold from one round to the next, and any member has a few bad ones in a row now and then.
-const RIVALS_ROUNDS: usize = 8;
-/// When load makes whoever leads look slow, this keeps the lead from going round and round. Each
-/// hand-over delays commits a little; longer leaves a slow leader in place. A stuck one does not wait.
-const HAND_OVER_SPACING: Duration = Duration::from_secs(30);
 /// A member that has not answered for so many rounds may be dead.
 const SILENT_ROUNDS: u32 = 4;
 
@@ -43,11 +27,6 @@ pub(super) struct Health {
     pub(super) stuck_for: Duration,
     /// How long the last two writes to the log took. The shorter counts, so one slow write does not.
     syncs: [Duration; 2],
-    /// The commit time of the fastest other member, in each of the last rounds.
-    rivals: [Duration; RIVALS_ROUNDS],
-    slow_rounds: u32,
-    /// The term in which this member last tried to hand over, and when.
-    handed_over: Option<(Term, Instant)>,
 }
 
 #[derive(Debug)]
@@ -81,9 +60,6 @@ impl Health {
             started: now,
             peers: BTreeMap::new(),
             syncs: [Duration::ZERO; 2],
-            rivals: Default::default(),
-            slow_rounds: 0,
-            handed_over: None,
         }
     }
 
@@ -126,43 +102,10 @@ impl Health {
         times.get(self.majority - 1).map(|time| sync_time.max(*time))
     }
 
-    /// The member that would commit fastest, among those that are `eligible`, and its time.
-    pub(super) fn fastest(
-        &self,
-        eligible: impl Fn(MemberId) -> bool,
-    ) -> Option<(Duration, MemberId)> {
+    /// The member that would commit fastest, among those that are `eligible`.
+    pub(super) fn fastest(&self, eligible: impl Fn(MemberId) -> bool) -> Option<MemberId> {
         let peers = self.peers.iter().filter(|(id, _)| eligible(**id));
-        peers
-            .filter_map(|(id, peer)| Some((Duration::from_micros(peer.pong.commit_us?), *id)))
-            .min()
-    }
-
-    /// For the leader, once a round: the member to hand over to, if it is time to.
-    pub(super) fn successor(
-        &mut self,
-        own: Option<Duration>,
-        fastest: Option<(Duration, MemberId)>,
-        term: Term,
-        now: Instant,
-    ) -> Option<MemberId> {
-        self.rivals.rotate_right(1);
-        self.rivals[0] = fastest.map_or(Duration::ZERO, |(theirs, _)| theirs);
-        let is_stuck = own.is_some_and(|own| own >= STUCK_AFTER);
-        let is_far_better = |(latest, _): &(Duration, MemberId)| {
-            let theirs = *self.rivals.iter().max().filter(|_| !is_stuck).unwrap_or(latest);
-            tracing::debug!(?own, ?latest, "comparing the times of commits");
-            own.is_none_or(|own| own >= theirs * TIMES_AS_FAST && own >= theirs + LEAST_SAVING)
-        };
-        let better = fastest.filter(is_far_better);
-        self.slow_rounds = if better.is_some() { self.slow_rounds + 1 } else { 0 };
-        // If it still leads the same term, the last attempt failed, and is simply made again.
-        let is_recent = |(then, at): (Term, Instant)| then != term && now < at + HAND_OVER_SPACING;
-        let rounds = if is_stuck { STUCK_ROUNDS } else { SLOW_ROUNDS };
-        if self.slow_rounds < rounds || !is_stuck && self.handed_over.is_some_and(is_recent) {
-            return None;
-        }
-        (self.slow_rounds, self.handed_over) = (0, Some((term, now)));
-        better.map(|(_, id)| id)
+        Some(peers.filter_map(|(id, peer)| Some((peer.pong.commit_us?, *id))).min()?.1)
     }
 
     /// The most lateness that another member reports, and the longest round trip.
@@ -240,19 +183,6 @@ mod tests {
     }
 
     #[test]
-    fn a_leader_hands_over_only_to_a_member_that_has_been_faster_throughout() {
-        let hands_over = |theirs_ms: &[u64]| {
-            let (now, own) = (Instant::now(), Some(Duration::from_millis(100)));
-            let mut health = health(now);
-            theirs_ms.iter().cycle().take(40).any(|ms| {
-                let fastest = Some((Duration::from_millis(*ms), MemberId(2)));
-                health.successor(own, fastest, Term(1), now).is_some()
-            })
-        };
-        assert!(hands_over(&[20, 5, 10]) && !hands_over(&[90, 5, 10, 5, 20, 10]));
-    }
-
-    #[test]
     fn p1_e_a_member_that_has_not_caught_up_does_not_count_as_having_room() {
         let now = Instant::now();
         let mut health = health(now);
@@ -262,22 +192,5 @@ mod tests {
         assert!(!health.is_shard_full(false));
         health.receive(MemberId(3), Pong { commit_us: None, ..has_room }, now);
         assert!(health.is_shard_full(false), "it has yet to measure its disk");
-    }
-
-    #[test]
-    fn p1_f_a_stuck_leader_hands_over_though_it_has_just_done_so() {
-        let (now, other) = (Instant::now(), MemberId(2));
-        let mut health = health(now);
-        let mut successor = |own, term, rounds| {
-            let fastest = Some((Duration::from_millis(1), other));
-            (0..rounds).find_map(|_| health.successor(Some(own), fastest, Term(term), now))
-        };
-        let slow = Duration::from_millis(100);
-        assert_eq!(
-            (successor(slow, 1, SLOW_ROUNDS), successor(slow, 3, SLOW_ROUNDS)),
-            (Some(other), None)
-        );
-        assert_eq!(successor(STUCK_AFTER, 3, 4), Some(other), "it keeps the lead");
-        assert_eq!(successor(STUCK_AFTER, 5, 4), Some(other), "it waits as long as a slow one");
     }
 }

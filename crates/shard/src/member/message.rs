@@ -23,6 +23,8 @@ pub enum Message {
     Pong(Pong),
     /// To a member that is [`Adrift`].
     Clearance(Clearance),
+    /// To the leader of this term, from a follower that would do better.
+    Claim(Term),
 }
 
 /// Asks a member to move to a term, and then to say what its log holds.
@@ -96,6 +98,9 @@ pub struct Pong {
     /// The most by which the sender has lately been held up, or its leader's messages have.
     #[prost(uint64, tag = "7")]
     pub late_us: u64,
+    /// The former alone, and only in the last few seconds.
+    #[prost(uint64, tag = "10")]
+    pub held_us: u64,
     /// The sender serves the shard, and is sure that its memory has not been restored.
     #[prost(bool, tag = "8")]
     pub vouches: bool,
@@ -140,6 +145,7 @@ impl Message {
             Self::Ping(it) => (3, it.encode_to_vec()),
             Self::Pong(it) => (4, it.encode_to_vec()),
             Self::Clearance(it) => (5, it.encode_to_vec()),
+            Self::Claim(it) => (6, it.0.encode_to_vec()),
         };
         out.push(kind);
         out.extend_from_slice(&fields);
@@ -155,6 +161,7 @@ impl Message {
             3 => Ping::decode(fields).ok().map(Self::Ping),
             4 => Pong::decode(fields).ok().map(Self::Pong),
             5 => Clearance::decode(fields).ok().map(Self::Clearance),
+            6 => u64::decode(fields).ok().map(|term| Self::Claim(Term(term))),
             _ => None,
         }
     }

@@ -24,7 +24,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use keelhaul_catalog::evaluate::Effect;
-use keelhaul_catalog::transport::remote::protocol::KeyHash;
+use keelhaul_catalog::transport::remote::protocol::{Complaint, KeyHash};
 use keelhaul_model::Term;
 use keelhaul_model::note::{Order, Standing};
 use raft::eraftpb::Entry;
@@ -140,6 +140,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             Message::RejoinRequest(request) => consensus.on_rejoin_request(from, request),
             Message::RejoinReply(reply) => consensus.on_rejoin_reply(from, reply, actions),
             Message::Clearance(clearance) => consensus.leap(clearance),
+            Message::Claim(term) => consensus.on_claim(from, term),
             Message::Ping(Ping { sent_us }) => {
                 let sync_time = self.sync_time(now);
                 let may_lead = self.consensus.waiting().is_none();
@@ -158,6 +159,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                     own_us,
                     applied,
                     late_us,
+                    held_us: micros(self.consensus.suspicion.held_up()),
                     vouches,
                     adrift: self.consensus.adrift(),
                 };
@@ -178,8 +180,19 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         let sent_us = self.health.own_us(now);
         self.consensus.raft.continuity.linked(from, sent_us);
         (self.rounds, self.linked_in) = (self.rounds + 1, self.rounds + 1);
-        let ping = |to| Action::Send(to, Message::Ping(Ping { sent_us }));
-        self.actions.extend(self.settings.peers().map(ping));
+        self.ping_all(now);
+    }
+
+    /// Pings the other members, on the links that Raft's messages take.
+    pub fn ping_all(&mut self, now: Instant) {
+        let ping = Ping { sent_us: self.health.own_us(now) };
+        self.actions.extend(self.settings.peers().map(|to| Action::Send(to, Message::Ping(ping))));
+    }
+
+    /// Whether it is a majority with those who have answered a ping that it sent `at` that time or later.
+    pub fn has_majority_since(&self, at: Instant) -> bool {
+        let answers = self.health.pongs().filter(|(_, pong)| pong.sent_us >= self.health.own_us(at));
+        answers.count() + 1 >= self.settings.majority()
     }
 
     /// Another member's port has refused a connection, so its process has probably ended. The driver must
@@ -261,13 +274,17 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// If this member leads, asks the fastest follower to take over. Says whether there is one.
     pub fn hand_over(&mut self) -> bool {
-        self.hand_over_among(|_| true)
+        let raft = &mut self.consensus.raft;
+        let successor = self.health.fastest(|id| raft.is_leader() && raft.is_replicating_to(id));
+        successor.inspect(|id| raft.hand_over(*id)).is_some()
     }
 
-    /// The same, among these members.
-    pub fn hand_over_among(&mut self, is_fit: impl Fn(MemberId) -> bool) -> bool {
-        let successor = self.fastest_follower(is_fit).filter(|_| self.consensus.raft.is_leader());
-        successor.inspect(|(_, id)| self.consensus.raft.hand_over(*id)).is_some()
+    /// A caller says that this member would serve it better than the leader does.
+    pub fn hear_complaint(&mut self, complaint: Complaint, now: Instant) {
+        self.count_quiet_ticks(now);
+        let held_up = self.health.pongs().map(|(_, pong)| Duration::from_micros(pong.held_us));
+        let delay = held_up.fold(self.consensus.suspicion.held_up().max(self.sync_time(now)), Duration::max);
+        self.consensus.on_complaint(complaint, delay, now, &mut self.actions);
     }
 
     /// Does the work that is due. Nothing is decided by `wall_ms`.
@@ -338,6 +355,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         let prover = self.sequencer.as_ref().filter(|it| it.term == term).map(|it| &it.prover);
         let (is_all_confirmed, is_confirmed) =
             prover.map(Prover::are_confirmed).unwrap_or_default();
+        // The rest of the timeout is for the messages.
+        let is_slow = self.health.sync_time(Duration::ZERO) > self.election_timeout() * 3 / 4;
+        let waiting = self.consensus.waiting();
         Status {
             term,
             leader: self.consensus.raft.leader(),
@@ -348,12 +368,13 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             last_unawaited: prover.map_or(0, |it| it.last_unawaited),
             secured: prover.map_or(0, Prover::secured),
             applied: self.store.applied(),
-            waiting: self.consensus.waiting(),
+            waiting,
             is_full: self.usage.is_full,
             is_dispensable: self.health.are_all_beyond(self.store.applied().position.index),
             unheard: unheard.map(|id| 1 << id.0).sum(),
-            // The rest of the timeout is for the messages.
-            is_slow: self.health.sync_time(Duration::ZERO) > self.election_timeout() * 3 / 4,
+            is_slow,
+            is_fit: waiting.is_none() && !is_slow && !self.consensus.raft.writes.is_full(),
+            is_opened: self.consensus.raft.proven_in == Some(term),
         }
     }
 
@@ -409,7 +430,6 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             self.consensus.ask_peers(&mut self.actions);
         }
         if self.ticks.is_multiple_of(PING_TICKS) {
-            self.compare_speeds(now);
             let ping = Message::Ping(self.health.ping(now));
             self.actions.extend(self.settings.peers().map(|to| Action::Send(to, ping.clone())));
         }
@@ -418,23 +438,6 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     fn sync_time(&self, now: Instant) -> Duration {
         self.health.sync_time(self.consensus.raft.writes.age(now))
-    }
-
-    fn fastest_follower(&self, is_fit: impl Fn(MemberId) -> bool) -> Option<(Duration, MemberId)> {
-        self.health.fastest(|id| is_fit(id) && self.consensus.raft.is_replicating_to(id))
-    }
-
-    fn compare_speeds(&mut self, now: Instant) {
-        let own = self.health.commit_time(self.sync_time(now));
-        let fastest = self.fastest_follower(|_| true).filter(|_| self.consensus.raft.is_leader());
-        if let Some(successor) = self.health.successor(own, fastest, self.consensus.term(), now) {
-            tracing::warn!(
-                ?own,
-                ?fastest,
-                "handing over, since this member's disk or link is slow"
-            );
-            self.consensus.raft.hand_over(successor);
-        }
     }
 
     fn try_to_leap(&mut self, now: Instant) -> Result<(), DiskError> {
@@ -554,10 +557,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             }
         }
         self.store.apply(effects, applied)?;
-        self.consensus.raft.applied(applied.position.index);
         if let Some(trim) = trim {
             // The log is the store's only write-ahead log.
-            self.consensus.raft.log().trim(trim.min(self.usage.flushed));
+            self.consensus.raft.trim(trim.min(self.usage.flushed));
         }
         if let Some(sequencer) = &mut self.sequencer {
             let next_tick = now + self.settings.clock_period;

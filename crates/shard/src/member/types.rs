@@ -376,6 +376,10 @@ pub struct Status {
     pub unheard: u8,
     /// Its syncs take so long that an election would not wait for its vote, or a read is stuck.
     pub is_slow: bool,
+    /// It has caught up, and its own disk would not hold up a call.
+    pub is_fit: bool,
+    /// The leader of this term is known to have opened the shard.
+    pub is_opened: bool,
     /// All the other members have caught up, and have applied more than its store holds.
     pub is_dispensable: bool,
 }

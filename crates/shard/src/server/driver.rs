@@ -8,7 +8,7 @@ use keelhaul_catalog::transport::Fault;
 use keelhaul_model::{Term, now_ms};
 use keelhaul_mux::task;
 use keelhaul_node::Shutdown;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::witnesses::Witnesses;
@@ -30,6 +30,8 @@ pub(super) struct Driver<E: Engine> {
     /// How many copies have failed. Each next one is asked of another member.
     failed_copies: u64,
     witnesses: Witnesses,
+    /// When the last one began, and who waits for it.
+    roll_call: Option<(Instant, oneshot::Sender<()>)>,
 }
 
 impl<E: Engine> Driver<E> {
@@ -46,6 +48,7 @@ impl<E: Engine> Driver<E> {
             copying: None,
             failed_copies: 0,
             witnesses: Witnesses::default(),
+            roll_call: None,
         })
     }
 
@@ -66,6 +69,8 @@ impl<E: Engine> Driver<E> {
             self.member.reading_for(self.run.reads.oldest_age(now));
             self.member.advance(now, now_ms())?;
             self.publish();
+            let answered = self.roll_call.take_if(|(at, _)| self.member.has_majority_since(*at));
+            answered.into_iter().for_each(|(_, caller)| _ = caller.send(()));
             self.run.subscribers.report(self.member.written_keys());
             self.act(inbox.is_empty())?;
 
@@ -128,7 +133,11 @@ impl<E: Engine> Driver<E> {
                 self.member.order(order, now);
                 let _ = caller.send(self.member.standing());
             }
-            Event::HandOver(fit) => _ = self.member.hand_over_among(|id| fit.contains(&id)),
+            Event::RollCall(caller) => {
+                self.member.ping_all(now);
+                self.roll_call = Some((now, caller));
+            }
+            Event::Complaint(complaint) => self.member.hear_complaint(complaint, now),
             Event::ProceedWithoutProof => self.member.proceed_without_proof(),
             Event::Failed(error) => return Err(error),
         }

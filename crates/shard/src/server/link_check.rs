@@ -36,7 +36,7 @@ impl<E: Engine> Run<E> {
         Some(format!("{}: it cannot reach {names}", self.member(id).name))
     }
 
-    pub(super) async fn reached_by(&self, id: MemberId, list: &WitnessList) -> Option<Vec<Bytes>> {
+    async fn reached_by(&self, id: MemberId, list: &WitnessList) -> Option<Vec<Bytes>> {
         if id == self.server.settings.id {
             return Some(self.reach(list).await);
         }

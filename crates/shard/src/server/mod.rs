@@ -22,6 +22,7 @@ mod service;
 mod state;
 mod subscribers;
 mod tally;
+mod trial;
 mod upkeep;
 mod witnesses;
 
@@ -190,6 +191,7 @@ impl Server {
         tasks.spawn(run.clone().scrub());
         tasks.spawn(run.clone().compact_while_full());
         tasks.spawn(run.clone().watch_witnesses());
+        tasks.spawn(run.clone().hold_trials());
 
         let driver = Driver::new(run.clone(), member)?.drive(events, stop.clone());
         let result = task::spawn_on(self.threads.raft.clone(), driver).await;

@@ -127,6 +127,10 @@ impl<E: Engine> Service for Run<E> {
                 let answers = self.reach(list).await;
                 Ok(Response { answers, ..self.response(&self.status.read()) })
             }
+            (Some(Operation::Trial(trial)), Caller::Writer(_)) => {
+                let passed = Box::pin(self.stand_trial(trial.clone())).await;
+                passed.map(|lag| Response { lag_us: lag.as_micros() as u64, ..self.response(&self.status.read()) })
+            }
             (Some(Operation::Read(read)), Caller::Reader) if is_for_anybody(&read.queries) => {
                 // A mark can stop the shard, and this role may change nothing.
                 self.carry_out(Request { shown: None, ..request }, &session).await
@@ -359,7 +363,7 @@ impl<E: Engine> Run<E> {
     }
 
     /// Runs `read` here if all that it needs is in memory, and otherwise on a thread that may block.
-    async fn look_up<T: Send + 'static>(
+    pub(super) async fn look_up<T: Send + 'static>(
         &self,
         first: Tier,
         deadline: Instant,

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::Fault;
+use keelhaul_catalog::transport::remote::protocol::Complaint;
 use keelhaul_model::note::{Order, Standing};
 use keelhaul_mux::Charge;
 use keelhaul_node::{LinkThread, LinkThreads, Node};
@@ -19,6 +20,7 @@ use super::peers::Peers;
 use super::reads::Reads;
 use super::subscribers::Subscribers;
 use super::tally::Tallies;
+use super::trial::Trials;
 use crate::engine::{Engine, Log};
 use crate::member::{
     self, DiskError, DiskUsage, Heard, MemberId, Message, Settings, Status, Unconfirmed,
@@ -47,8 +49,9 @@ pub(super) enum Event<E: Engine> {
     /// What has come on the link to a storage node that has this number.
     Witnessed(u64, Heard),
     Order(Order, oneshot::Sender<Option<Standing>>),
-    /// One of these members should lead.
-    HandOver(Vec<MemberId>),
+    Complaint(Complaint),
+    /// The caller is told when a majority has answered a ping.
+    RollCall(oneshot::Sender<()>),
     ProceedWithoutProof,
     Failed(DiskError),
 }
@@ -95,6 +98,7 @@ pub(super) struct Run<E: Engine> {
     pub(super) tallies: Tallies,
     pub(super) notes: Notes,
     pub(super) reads: Reads,
+    pub(super) trials: Trials,
     pub(super) subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
     pub(super) needs_new_log: AtomicBool,
@@ -143,6 +147,7 @@ impl<E: Engine> Run<E> {
             inbox,
             peers,
             reads: Reads::default(),
+            trials: Trials::default(),
             needs_new_log: AtomicBool::default(),
         }))
     }

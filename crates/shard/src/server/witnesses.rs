@@ -3,7 +3,7 @@
 //! The member decides what to send. A connection that fails is never dialled again under the same
 //! number, since the member must learn of each loss.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_model::ShardId;
 use keelhaul_model::chunk::LinkHello;
 use keelhaul_model::note::{
-    Author, Mark, NoteReply, NoteRequest, Order, Phase, Standing, Witness, WitnessList,
+    Author, Mark, NoteReply, NoteRequest, Order, Standing, Witness, WitnessList,
     note_request,
 };
 use keelhaul_mux::{Connection, Credit, task};
@@ -23,9 +23,9 @@ use prost::Message as _;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{sleep, timeout};
 
-use super::{Event, Run};
+use super::{Event, Run, Server};
 use crate::engine::Engine;
-use crate::member::{Heard, MemberId, Step};
+use crate::member::{Heard, Step};
 use crate::timers::RETRY_AFTER;
 
 /// A storage node that takes longer to be dialled does not count as within a member's reach.
@@ -54,8 +54,8 @@ impl Witnesses {
     }
 }
 
-impl<E: Engine> Run<E> {
-    async fn dial_witness(&self, node: &Witness) -> Result<Connection, keelhaul_mux::Error> {
+impl Server {
+    pub(super) async fn dial_witness(&self, node: &Witness) -> Result<Connection, keelhaul_mux::Error> {
         let (name, hello) = match node.member_of.map(ShardId) {
             None => (Role::Storage.node_dns_name(&node.name), LinkHello::default().encode_to_vec()),
             Some(shard) => {
@@ -63,10 +63,12 @@ impl<E: Engine> Run<E> {
                 (Role::Catalog.dns_name(), hello.encode_to_vec())
             }
         };
-        let dialer = self.server.node.dialer(protocol::transport());
+        let dialer = self.node.dialer(protocol::transport());
         Ok(dialer.dial(&node.address, &name, hello.into()).await?.0)
     }
+}
 
+impl<E: Engine> Run<E> {
     async fn keep_witness(
         self: Arc<Self>,
         link: u64,
@@ -74,7 +76,7 @@ impl<E: Engine> Run<E> {
         mut steps: mpsc::UnboundedReceiver<Step>,
     ) {
         let serve = async {
-            let connection = self.dial_witness(&node).await?;
+            let connection = self.server.dial_witness(&node).await?;
             let mut under_way = FuturesUnordered::new();
             loop {
                 tokio::select! {
@@ -98,7 +100,7 @@ impl<E: Engine> Run<E> {
         }
     }
 
-    async fn take_step(
+    pub(super) async fn take_step(
         &self,
         connection: &Connection,
         step: Step,
@@ -144,12 +146,12 @@ impl<E: Engine> Run<E> {
 
     /// The names of those of the nodes that this member can dial.
     pub(super) async fn reach(&self, list: &WitnessList) -> Vec<Bytes> {
-        let dials = list.nodes.iter().map(|node| timeout(REACH_WITHIN, self.dial_witness(node)));
+        let dials = list.nodes.iter().map(|node| timeout(REACH_WITHIN, self.server.dial_witness(node)));
         let dials = list.nodes.iter().zip(join_all(dials).await);
         dials.filter(|it| matches!(it.1, Ok(Ok(_)))).map(|it| it.0.name.clone().into()).collect()
     }
 
-    /// Reports a leader that cannot confirm writes, and hands over if another member could.
+    /// Reports a leader that cannot confirm writes.
     pub(super) async fn watch_witnesses(self: Arc<Self>) {
         let (mut last, mut reported) = (String::new(), String::new());
         loop {
@@ -164,29 +166,6 @@ impl<E: Engine> Run<E> {
                     problem => tracing::warn!("{problem}; see `keelhaul admin status`"),
                 }
             }
-            if let Some(list) = &standing.needed
-                && is_lasting
-                && !last.is_empty()
-                && standing.phase() != Phase::Stopped
-                && let fit = self.better_placed(list).await
-                && !fit.is_empty()
-            {
-                tracing::warn!("handing over, since another member reaches more storage nodes");
-                self.tell(Event::HandOver(fit)).await;
-            }
         }
-    }
-
-    /// The members that reach more failure domains of `list` than this one, or as many and more nodes.
-    async fn better_placed(&self, list: &WitnessList) -> Vec<MemberId> {
-        let reach = async |id| {
-            let names = self.reached_by(id, list).await.unwrap_or_default();
-            let reached = list.by_domain().filter(|it| names.iter().any(|name| *name == it.0.name));
-            ((BTreeSet::from_iter(reached.map(|(_, domain)| domain)).len(), names.len()), id)
-        };
-        let others = join_all(self.server.settings.peers().map(reach)).await;
-        // This comes second, so that nodes which have just started count for this member too.
-        let (own, _) = reach(self.server.settings.id).await;
-        others.into_iter().filter(|(theirs, _)| *theirs > own).map(|(_, id)| id).collect()
     }
 }

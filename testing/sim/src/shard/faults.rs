@@ -31,6 +31,8 @@ pub(super) enum Fault {
     FullDisks,
     /// An operator, or a member that is stopping, asks for a hand-over.
     HandOver,
+    /// Callers tell some members, rightly or not, that they would do better than the leader.
+    Complaints,
     Ambush,
 }
 
@@ -49,6 +51,7 @@ impl Fault {
         Self::SlowDisk,
         Self::FullDisks,
         Self::HandOver,
+        Self::Complaints,
         Self::Ambush,
         Self::Ambush,
     ];
@@ -101,6 +104,10 @@ impl World {
                 struck.for_each(|(_, member)| member.full_until = until);
             }
             Fault::HandOver => self.hand_over(seat),
+            Fault::Complaints => {
+                let span = (until - self.now).min(timeout);
+                self.seats().filter(|it| bit(*it)).for_each(|it| self.complain_to(it, span));
+            }
             Fault::Ambush => self.ambush = Some(Ambush(self.rng.pick(&Kind::ALL[..8]))),
         }
     }
@@ -142,6 +149,15 @@ impl World {
         let ids = struck.iter().map(|(from, to)| format!("{}>{}", from + 1, to + 1));
         trace!(self, "{obstacle:?} on {}", ids.collect::<Vec<_>>().join(" "));
         struck.into_iter().for_each(|(from, to)| self.network.obstruct(from, to, obstacle));
+    }
+
+    /// As often as a gateway would, for `span`.
+    pub(super) fn complain_to(&mut self, seat: Seat, span: Duration) {
+        let (period, mut after) = (self.plan.timeout / 50, self.travel_time());
+        while after < span {
+            self.schedule_for(seat, after, ProcessEvent::Complaint);
+            after += period;
+        }
     }
 
     pub(super) fn hand_over(&mut self, seat: Seat) {

@@ -6,6 +6,7 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
+use keelhaul_catalog::transport::remote::protocol::Complaint;
 use keelhaul_model::ShardId;
 use keelhaul_shard::member::{
     Action, Call, DiskError, DiskUsage, LogWrite, Member, MemberId, Message, Settings, Status,
@@ -61,6 +62,8 @@ pub(super) enum Input {
     Message(MemberId, Message),
     /// This member's port has refused a connection.
     Refused(Seat),
+    /// A caller says that the leader has long been failing its trials, and that this member passes.
+    Complaint,
     Call(Call<CallId>),
     Written(u64),
     Measured(DiskUsage),
@@ -75,6 +78,7 @@ pub(super) enum ProcessEvent {
     Synced(usize),
     Measure,
     Refused(Seat),
+    Complaint,
     /// A request for a copy reaches another member.
     CopyAsked {
         source: Seat,
@@ -230,6 +234,7 @@ impl World {
             ProcessEvent::Step | ProcessEvent::Crash => {}
             ProcessEvent::Synced(writes) => self.end_sync(seat, writes),
             ProcessEvent::Refused(by) => self.tell(seat, Input::Refused(by)),
+            ProcessEvent::Complaint => self.tell(seat, Input::Complaint),
             ProcessEvent::Measure => self.measure(seat),
             ProcessEvent::CopyAsked { source, at_least } => self.copy(source, seat, at_least),
             ProcessEvent::CopyEnded(copy) => self.tell(seat, Input::Copied(copy)),
@@ -313,6 +318,10 @@ impl World {
         match input {
             Input::Message(from, message) => process.member.receive(from, message, now),
             Input::Refused(by) => process.member.refused_by(MemberId(by as u64 + 1), now),
+            Input::Complaint => {
+ let complaint = Complaint { term: process.status.term.0, failing_ms: u32::MAX, patience_ms: 0 };
+ process.member.hear_complaint(complaint, now);
+ }
             Input::Call(call) => process.member.submit(call),
             Input::Written(number) => process.member.written(number, now),
             Input::Measured(usage) => process.member.measured(usage),

@@ -104,7 +104,7 @@ pub enum Check {
     NoPanic,
     /// Once the faults stop, the service returns and every member catches up.
     Recovery,
-    /// A slow leader hands over.
+    /// A leader's slow disk delays no call, and a leader of which callers complain is replaced.
     HandOver,
     /// A leader that is killed or paused is replaced in a fraction of the election timeout.
     Failover,

@@ -14,8 +14,6 @@ use super::{Count, Verdict};
 /// How many election timeouts a shard has to recover in. A fault that has begun may last for six,
 /// a message may be late by eight, and a member's clock may run at half speed.
 const RECOVERY_TIMEOUTS: u32 = 30;
-/// A leader that has just tried to hand over does not try again for 30 seconds of its own clock.
-const HAND_OVER_SPACING: Duration = Duration::from_secs(60);
 
 impl World {
     pub(super) fn play(&mut self) -> Verdict {
@@ -131,13 +129,24 @@ impl World {
         trace!(self, "ENDING m{} becomes slow", leader + 1);
         // Neither is slow enough to cost it an election.
         let (until, slowness) = (Duration::MAX, timeout / 8);
-        if self.rng.bool() {
+        let has_slow_disk = self.rng.bool();
+        if has_slow_disk {
             self.members[leader].slow_disk = (until, slowness * self.rng.pick(&[1, 8, 1000]));
+            let (call, term) = (self.clients.last_call(), self.process(leader).status.term);
+            let is_served = self.run_until(timeout * 8, |it| it.clients.are_served_since(call))?;
+            let is_same = self.process(leader).status.term == term;
+            require!(is_served && is_same, HandOver, "calls wait for the disk of m{}", leader + 1);
         } else {
             let obstacle = Obstacle { until, kind: None, harm: Harm::Delay(slowness) };
             self.obstruct(obstacle, |from, to| from == leader || to == leader);
         }
-        let limit = HAND_OVER_SPACING + timeout * RECOVERY_TIMEOUTS;
+        // A leader that does not hear the claims is replaced all the same.
+        if !has_slow_disk && self.rng.bool() {
+            let obstacle = Obstacle { until, kind: Some(Kind::Other), harm: Harm::Drop };
+            self.obstruct(obstacle, |_, to| to == leader);
+        }
+        let limit = timeout * 4;
+        self.seats().filter(|it| *it != leader).for_each(|it| self.complain_to(it, limit));
         let has_left = self.run_until(limit, |it| it.serving().is_some_and(|new| new != leader))?;
         require!(has_left, HandOver, "m{} is slow, and nobody has taken over", leader + 1);
         self.counts.note(Count::SlowLeader);

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::memory::Memory;
 use super::protocol::{Hello, Proof, Request, Response, Status, explain};
+use super::trial::Trials;
 use crate::timers::{POLL, SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Fault;
 
@@ -34,11 +35,12 @@ pub(super) struct Members {
     /// When a request first found no route, unless there has been one since.
     sought_since: Mutex<Option<Instant>>,
     pub(super) memory: Memory,
+    pub(super) trials: Trials,
 }
 
 pub(super) struct Member {
     pub(super) address: String,
-    /// As a witness of reads. The leader is asked however slow it is: it hands over by itself.
+    /// As a witness of reads. The leader is asked however slow it is, until it fails its trial.
     pub(super) health: Health,
     connection: Mutex<Option<Connection>>,
     /// What it said last, unless it has failed to answer since.
@@ -55,7 +57,7 @@ pub(super) struct Member {
 pub(super) struct Route {
     /// An index into [`Members::all`].
     pub(super) member: usize,
-    term: Term,
+    pub(super) term: Term,
     /// The leader does not answer us, so this is a follower that passes requests on.
     pub(super) is_relay: bool,
 }
@@ -94,13 +96,17 @@ impl Members {
             addresses.iter().map(member).collect(),
             Hello { shard, is_client: true, brings_notes: false }.encode_to_vec(),
         );
-        let (route, sought_since) = Default::default();
-        Arc::new(Self { dialer, hello: hello.into(), all, route, sought_since, memory })
+        let (route, sought_since, trials) = Default::default();
+        Arc::new(Self { dialer, hello: hello.into(), all, route, sought_since, memory, trials })
     }
 
     /// How many members the shard has, by the word of one. The list of addresses may have others.
     pub(super) fn size(&self, index: usize) -> usize {
         self.all[index].status.lock().as_ref().map_or(self.all.len(), |it| it.size as usize)
+    }
+
+    pub(super) fn current_route(&self) -> Option<Route> {
+        *self.route.borrow()
     }
 
     pub(super) fn reaches_leader(&self) -> bool {
@@ -162,8 +168,9 @@ impl Members {
         deadline: Instant,
         work: impl Future<Output = Result<T, Fault>>,
     ) -> Result<T, Fault> {
+        let began = Instant::now();
         let watch = async {
-            let suspect_at = Instant::now() + SUSPECT_AFTER;
+            let suspect_at = began + SUSPECT_AFTER;
             sleep(POLL).await;
             // A follower that takes over still waits for the leader to which it passed the work.
             let has_moved = |now: &Option<Route>| {
@@ -173,6 +180,7 @@ impl Members {
             };
             let mut routes = self.route.subscribe();
             loop {
+                self.is_late(route, began.elapsed());
                 let is_suspect = Instant::now() >= suspect_at;
                 if is_suspect {
                     self.probe_all();
@@ -186,7 +194,15 @@ impl Members {
         };
         let why = tokio::select! {
             biased;
-            result = work => return result.inspect_err(|_| self.probe_all()),
+            result = work => {
+                if result.is_ok() {
+                    self.trials.answered(began.elapsed());
+                } else {
+                    self.probe_all();
+                    self.doubt_leader(route);
+                }
+                return result;
+            }
             why = timeout_at(deadline, watch) => why.unwrap_or("no answer in time"),
         };
         Err(Fault::Unknown(format!("{}: {why}", self.all[route.member].address)))

@@ -8,6 +8,7 @@ pub mod protocol;
 mod read;
 mod subscriptions;
 mod timings;
+mod trial;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -340,7 +341,13 @@ impl ShardClient for Shard {
             let request = Request { operation, ..members.request(route, deadline, Proof::None) };
             let response = members.supervise(route, deadline, members.send(route.member, &request));
             let malformed = || Fault::Unknown("a member's response is malformed".into());
-            response.await?.standing.ok_or_else(malformed)
+            let standing = response.await?.standing.ok_or_else(malformed)?;
+            // An idle shard has no request that could be late.
+            if !standing.problem.is_empty() {
+                *members.trials.intended.lock() = standing.needed.clone();
+                members.doubt_leader(route);
+            }
+            Ok(standing)
         })
     }
 

@@ -64,7 +64,7 @@ pub struct Request {
     #[prost(bool, tag = "2")]
     pub relay: bool,
     /// With none, the member only gives its status.
-    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 16, 17")]
+    #[prost(oneof = "Operation", tags = "3, 4, 5, 6, 7, 16, 17, 40")]
     pub operation: Option<Operation>,
     /// The latest that the caller has been given. A shard that lacks it stops.
     #[prost(message, optional, tag = "14")]
@@ -126,6 +126,34 @@ pub enum Operation {
     /// the member can reach.
     #[prost(message, tag = "17")]
     Reach(keelhaul_model::note::WitnessList),
+    /// Succeeds once the member has shown that it could serve the shard.
+    #[prost(message, tag = "40")]
+    Trial(Trial),
+}
+
+/// Asks a member for a round trip with a majority of the members, and with enough witnesses.
+#[derive(Clone, PartialEq, Message)]
+pub struct Trial {
+    /// If this member has passed its last trial far sooner than the leader.
+    #[prost(message, optional, tag = "1")]
+    pub complaint: Option<Complaint>,
+    /// The witnesses that the leader has been told to have. They count if the shard has none yet.
+    #[prost(message, optional, tag = "3")]
+    pub intended: Option<keelhaul_model::note::WitnessList>,
+}
+
+/// What a caller has against a leader.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Complaint {
+    /// That leader's.
+    #[prost(uint64, tag = "1")]
+    pub term: u64,
+    /// For how long it has been failing its trials.
+    #[prost(uint32, tag = "2")]
+    pub failing_ms: u32,
+    /// So much could be explained by load, as far as this caller can see.
+    #[prost(uint32, tag = "3")]
+    pub patience_ms: u32,
 }
 
 /// The credit that each end of a [subscription's](Operation::Subscribe) stream keeps open.
@@ -316,6 +344,9 @@ pub struct Response {
     /// For an order.
     #[prost(message, optional, tag = "7")]
     pub standing: Option<Standing>,
+    /// For a trial: how long it has waited for a thread, on its way through the member.
+    #[prost(uint64, tag = "40")]
+    pub lag_us: u64,
 }
 
 /// Why a request was not carried out.

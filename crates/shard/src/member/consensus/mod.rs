@@ -3,6 +3,7 @@
 //! All that is added to Raft here is dropping messages, raising the term, and standing for election
 //! early. Raft tolerates each of those at any moment.
 
+mod claim;
 mod continuity;
 mod node;
 mod suspicion;
@@ -10,10 +11,12 @@ mod suspicion;
 use std::cmp::Reverse;
 use std::time::{Duration, Instant};
 
+use keelhaul_catalog::transport::remote::protocol::Complaint;
 use keelhaul_model::Term;
 use keelhaul_model::defect::Defect;
 use raft::eraftpb::{self, Entry, MessageType};
 
+use self::claim::{Claim, Step};
 pub(super) use self::node::ELECTION_TICKS;
 use self::node::{Raft, may_replace};
 use self::suspicion::Suspicion;
@@ -29,6 +32,7 @@ pub(super) struct Consensus<L: LogReader> {
     pub(super) raft: Raft<L>,
     pub(super) suspicion: Suspicion,
     settings: Settings,
+    claim: Claim,
     contest: Option<Contest>,
     /// Until this member has caught up.
     rejoin: Option<Rejoin>,
@@ -44,6 +48,8 @@ struct Contest {
     /// The end of that candidate's log, and its rank.
     best: (LogPosition, Reverse<usize>),
     ticks_left: usize,
+    /// The term of a leader that is alive, and is not listened to meanwhile.
+    shunned: Option<Term>,
 }
 
 impl<L: LogReader> Consensus<L> {
@@ -59,6 +65,7 @@ impl<L: LogReader> Consensus<L> {
         Self {
             raft,
             suspicion,
+            claim: Claim::new(settings.election_timeout),
             settings,
             contest: None,
             rejoin,
@@ -120,7 +127,7 @@ impl<L: LogReader> Consensus<L> {
             if by >= self.settings.election_timeout / 5 {
                 tracing::info!(?by, "this member was held up");
             }
-            self.suspicion.was_late(by);
+            self.suspicion.was_held_up(by);
         }
     }
 
@@ -130,12 +137,43 @@ impl<L: LogReader> Consensus<L> {
         }
     }
 
+    /// See [`claim`].
+    pub(super) fn on_complaint<C>(
+        &mut self,
+        complaint: Complaint,
+        delay: Duration,
+        now: Instant,
+        actions: &mut Vec<Action<C>>,
+    ) {
+        let term = Term(complaint.term);
+        let follows = term == self.term() && !self.raft.is_leader() && self.rejoin.is_none();
+        let Some(leader) = self.raft.leader().filter(|_| follows) else { return };
+        match self.claim.hear(complaint, delay, now) {
+            Step::Wait => {}
+            Step::Ask => {
+                tracing::warn!(?complaint, ?delay, "claiming the lead, since the leader fails its callers");
+                actions.push(Action::Send(leader, Message::Claim(term)));
+            }
+            Step::Stand => {
+                self.suspect();
+                self.contest.iter_mut().for_each(|it| it.shunned = Some(term));
+            }
+        }
+    }
+
+    pub(super) fn on_claim(&mut self, from: MemberId, term: Term) {
+        if term == self.term() && self.raft.keeps_the_lead() {
+            tracing::warn!("handing over, since another member would serve the callers better");
+            self.raft.hand_over(from);
+        }
+    }
+
     fn suspect(&mut self) {
         if self.rejoin.is_none() {
             let (ticks, lateness) = (self.raft.silent_ticks(), self.suspicion.lateness());
             tracing::info!(silent_ticks = ticks, ?lateness, "suspecting the leader");
             let best = (self.raft.last(), Reverse(self.settings.rank(self.settings.id)));
-            self.contest = Some(Contest { best, ticks_left: ELECTION_TICKS / 2 });
+            self.contest = Some(Contest { best, ticks_left: ELECTION_TICKS / 2, shunned: None });
             self.raft.campaign();
         }
     }
@@ -225,6 +263,10 @@ impl<L: LogReader> Consensus<L> {
         let is_addressed = message.from == from.0 && message.to == self.settings.id.0;
         let is_admitted =
             self.rejoin.as_ref().is_none_or(|it| it.admits(&message, self.raft.last()));
+        let is_shunned = self.contest.as_ref().and_then(|it| it.shunned) == Some(Term(message.term));
+        if is_shunned && matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat) {
+            return;
+        }
         // A message with no term is a proposal, which only the leader itself may make.
         if !is_addressed || !is_admitted || message.term == 0 || self.raft.must_withstand(&message)
         {
@@ -271,6 +313,9 @@ impl<L: LogReader> Consensus<L> {
         if rejoin_term.is_some_and(|rejoin_term| self.raft.last().term >= rejoin_term) {
             self.rejoin = None;
             self.raft.log().mark_intact();
+        }
+        if self.raft.is_leader() {
+            self.claim.led = Some(now);
         }
         self.raft.drain(now, actions)
     }

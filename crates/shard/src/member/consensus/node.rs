@@ -47,6 +47,9 @@ pub(crate) struct Raft<L: LogReader> {
     pub(super) replies: Vec<(MemberId, Message)>,
     /// Of the last batch of work that was taken from raft-rs.
     last_ready: u64,
+    /// The index of the last entry that has been handed out to be applied. raft-rs counts only those that
+    /// are on this member's own disk.
+    applied: u64,
     /// The term in which it last had an entry from a leader that had opened the shard, since it started.
     pub(crate) proven_in: Option<Term>,
     pub(crate) continuity: Continuity,
@@ -82,6 +85,7 @@ impl<L: LogReader> Raft<L> {
             writes: Writes::default(),
             replies: Vec::new(),
             last_ready: 0,
+            applied,
             proven_in: None,
             continuity: Continuity::default(),
             replaces_in: None,
@@ -192,7 +196,7 @@ impl<L: LogReader> Raft<L> {
             log.restart_at(LogPosition::of_snapshot(ready.snapshot()));
         }
         if let Some(write) = log.append(ready.number(), ready.take_entries()) {
-            self.writes.begin(write.number, now);
+            self.writes.begin(&write, now);
             actions.push(Action::Write(write));
         }
         // A leader sends entries while it writes them. All else waits for the disk.
@@ -200,7 +204,8 @@ impl<L: LogReader> Raft<L> {
         let committed = ready.take_committed_entries();
         self.node.advance_append_async(ready);
 
-        let applied = committed.last().map_or(self.node.raft.raft_log.applied, |entry| entry.index);
+        let committed = self.to_apply(committed);
+        let applied = self.applied;
         for message in at_once {
             let (to, message) = self.outgoing(message, applied);
             actions.push(Action::Send(to, message));
@@ -212,6 +217,24 @@ impl<L: LogReader> Raft<L> {
         self.replies.drain(..).for_each(|(to, message)| self.writes.hold(to, message));
         self.release(actions);
         Ok(committed)
+    }
+
+    /// A leader applies what any majority has, though its own disk may lack that. If it then crashes with its
+    /// store ahead of its log, it starts as a member does that has copied a store.
+    fn to_apply(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
+        entries.last().inspect(|last| self.node.advance_apply_to(last.index));
+        entries.retain(|entry| entry.index > self.applied);
+        if entries.is_empty() && self.is_ahead_of_its_disk() {
+            let (log, context) = (&self.node.raft.raft_log, raft::GetEntriesContext::empty(false));
+            entries = log.slice(self.applied + 1, log.committed + 1, APPLY_BYTES, context).unwrap_or_default();
+        }
+        self.applied = entries.last().map_or(self.applied, |last| last.index);
+        entries
+    }
+
+    fn is_ahead_of_its_disk(&self) -> bool {
+        let log = &self.node.raft.raft_log;
+        self.is_leader() && log.committed > self.applied && self.applied >= log.persisted
     }
 
     /// Every message of raft-rs passes through here. It sorts them by what this member is at the end of
@@ -329,11 +352,17 @@ impl<L: LogReader> Raft<L> {
         assert!(raft.restore(snapshot), "Raft refused a store that is ahead of its log");
         // raft-rs reads the entries after this index when it stands, and panics if they are gone.
         raft.raft_log.applied = applied.position.index;
+        self.applied = applied.position.index;
     }
 
-    /// Whether [`Self::propose`] may be called. It may not during a hand-over.
-    pub(crate) fn can_propose(&self) -> bool {
+    /// Whether it leads, and is not handing over.
+    pub(super) fn keeps_the_lead(&self) -> bool {
         self.is_leader() && self.node.raft.lead_transferee.is_none()
+    }
+
+    /// Whether [`Self::propose`] may be called.
+    pub(crate) fn can_propose(&self) -> bool {
+        self.keeps_the_lead() && !self.writes.is_full()
     }
 
     pub(crate) fn propose(&mut self, data: Vec<u8>) {
@@ -364,7 +393,7 @@ impl<L: LogReader> Raft<L> {
 
     /// Whether there is something to drain.
     pub(crate) fn has_work(&self) -> bool {
-        self.node.has_ready() || self.node.store().is_dirty() || !self.replies.is_empty()
+        self.node.has_ready() || self.node.store().is_dirty() || !self.replies.is_empty() || self.is_ahead_of_its_disk()
     }
 
     /// Tells Raft what is on the disk, and sends the messages that waited for that.
@@ -377,7 +406,9 @@ impl<L: LogReader> Raft<L> {
         actions.extend(released.map(|(to, message)| Action::Send(to, message)));
     }
 
-    pub(crate) fn applied(&mut self, index: u64) {
-        self.node.advance_apply_to(index);
+    /// Removes the entries up to `index`, as far as raft-rs has done with them.
+    pub(crate) fn trim(&mut self, index: u64) {
+        let done = self.node.raft.raft_log.applied;
+        self.log().trim(index.min(done));
     }
 }

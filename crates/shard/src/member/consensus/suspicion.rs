@@ -18,6 +18,8 @@ const TIMES_AS_LATE: u32 = 4;
 const ROUND_TRIPS: u32 = 2;
 /// Lateness fades by one part in so many of the time that passes, so within half a minute by default.
 const FADING: u32 = 256;
+/// A hold-up, as a sign of load, fades so many times as fast.
+const FADES_FASTER: u32 = 8;
 
 #[derive(Debug)]
 pub(crate) struct Suspicion {
@@ -26,25 +28,38 @@ pub(crate) struct Suspicion {
     heard: Option<(MemberId, Instant)>,
     /// The most by which this member has lately been held up, or its leader's messages have.
     lateness: Duration,
-    /// The same by the other members' word, and the longest round trip to them.
+    /// The former alone.
+    held_up: Duration,
+    /// The lateness by the other members' word, and the longest round trip to them.
     pub(crate) peers: (Duration, Duration),
 }
 
 impl Suspicion {
     pub(super) fn new(settings: &Settings) -> Self {
-        let (heard, lateness, peers) = Default::default();
-        Self { timeout: settings.election_timeout, heard, lateness, peers }
+        let (heard, lateness, held_up, peers) = Default::default();
+        Self { timeout: settings.election_timeout, heard, lateness, held_up, peers }
     }
 
     pub(crate) fn lateness(&self) -> Duration {
         self.lateness
     }
 
+    pub(crate) fn held_up(&self) -> Duration {
+        self.held_up
+    }
+
+    pub(super) fn was_held_up(&mut self, by: Duration) {
+        self.held_up = self.held_up.max(self.counted(by));
+        self.was_late(by);
+    }
+
+    fn was_late(&mut self, by: Duration) {
+        self.lateness = self.lateness.max(self.counted(by));
+    }
+
     /// What no wait could have covered was a fault, and says nothing of the next one.
-    pub(super) fn was_late(&mut self, by: Duration) {
-        if by < 2 * self.timeout {
-            self.lateness = self.lateness.max(by.min(self.timeout / TIMES_AS_LATE));
-        }
+    fn counted(&self, by: Duration) -> Duration {
+        if by < 2 * self.timeout { by.min(self.timeout / TIMES_AS_LATE) } else { Duration::ZERO }
     }
 
     pub(super) fn hear(&mut self, leader: MemberId, now: Instant) {
@@ -54,7 +69,9 @@ impl Suspicion {
     }
 
     pub(super) fn tick(&mut self) {
-        self.lateness = self.lateness.saturating_sub(self.tick_period() / FADING);
+        let faded = self.tick_period() / FADING;
+        self.lateness = self.lateness.saturating_sub(faded);
+        self.held_up = self.held_up.saturating_sub(faded * FADES_FASTER);
     }
 
     /// For how many ticks the leader may be silent.

@@ -1,0 +1,152 @@
+//! A member's trial: whether it could serve the shard just now, if it led.
+//!
+//! It passes once it has had a round trip with a majority of the members, and with enough witnesses. A trial
+//! waits in no queue of requests and for no sync, so load hardly slows it. Callers hold one when their
+//! requests are late, and compare the leader's with the others'.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, FutureExt, Shared};
+use futures::stream::{FuturesUnordered, StreamExt};
+use keelhaul_catalog::transport::Fault;
+use keelhaul_catalog::transport::remote::protocol::Trial;
+use keelhaul_model::note::{HISTORY_KEY, History, Witness, WitnessList};
+use keelhaul_mux::Connection;
+use parking_lot::Mutex;
+use prost::Message as _;
+use tokio::sync::{Notify, oneshot, watch};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::{Event, Run};
+use crate::engine::{Database, Engine, Tier};
+use crate::member::{Heard, Step};
+
+/// However many callers ask, trials begin no more often than this.
+const SPACING: Duration = Duration::from_millis(5);
+/// A witness is dialled no more often than this. Longer could fail a leader after the witness has returned.
+const REDIAL: Duration = Duration::from_millis(30);
+/// A trial that takes longer has failed.
+const LONGEST: Duration = Duration::from_secs(1);
+/// Connections to the witnesses are kept for this long after a trial, for the next.
+const LINGER: Duration = Duration::from_secs(10);
+
+/// One trial answers all who had asked when it began.
+#[derive(Default)]
+pub(super) struct Trials {
+    wanted: Notify,
+    last: watch::Sender<Option<Outcome>>,
+    /// For a shard that has no witnesses yet: those that it is to have.
+    intended: Mutex<Option<WitnessList>>,
+}
+
+#[derive(Clone, Copy)]
+struct Outcome {
+    /// When it could have begun, if it was wanted by then.
+    due: Instant,
+    began: Instant,
+    ended: Instant,
+    has_passed: bool,
+}
+
+/// The dial of each witness, by its address, and when that began.
+type Dials = HashMap<String, (Instant, Shared<BoxFuture<'static, Option<Connection>>>)>;
+
+impl<E: Engine> Run<E> {
+    /// Says for how long the trial has waited for a thread.
+    pub(super) async fn stand_trial(&self, trial: Trial) -> Result<Duration, Fault> {
+        let (asked, mut last) = (Instant::now(), self.trials.last.subscribe());
+        if let Some(complaint) = trial.complaint {
+            self.tell(Event::Complaint(complaint)).await;
+        }
+        if trial.intended.is_some() {
+            *self.trials.intended.lock() = trial.intended;
+        }
+        self.trials.wanted.notify_one();
+        let next = last.wait_for(|it| it.is_some_and(|it| it.began >= asked));
+        match timeout(2 * LONGEST, next).await.ok().and_then(|it| *it.ok()?) {
+            Some(Outcome { due, began, ended, has_passed: true }) => {
+                Ok(began.saturating_duration_since(due.max(asked)) + ended.elapsed())
+            }
+            _ => Err(Fault::Unavailable("this member could not serve the shard".into())),
+        }
+    }
+
+    pub(super) async fn hold_trials(self: Arc<Self>) {
+        let (mut dials, mut due) = (Dials::new(), Instant::now());
+        loop {
+            tokio::select! {
+                biased;
+                () = self.trials.wanted.notified() => {}
+                () = sleep(LINGER), if !dials.is_empty() => {
+                    dials.clear();
+                    continue;
+                }
+            }
+            let began = Instant::now();
+            let trial = async {
+                let both = tokio::join!(self.reaches_majority(), self.reaches_witnesses(&mut dials));
+                both == (true, true)
+            };
+            let is_fit = self.status.read().is_fit;
+            let has_passed = is_fit && timeout(LONGEST, trial).await == Ok(true);
+            let ended = Instant::now();
+            self.trials.last.send_replace(Some(Outcome { due, began, ended, has_passed }));
+            due = ended.max(began + SPACING);
+            sleep_until(due).await;
+        }
+    }
+
+    async fn reaches_majority(&self) -> bool {
+        let (caller, answered) = oneshot::channel();
+        self.tell(Event::RollCall(caller)).await;
+        answered.await.is_ok()
+    }
+
+    /// A shard that is open needs enough of them to confirm a write. One that is not must hear nearly all.
+    async fn reaches_witnesses(self: &Arc<Self>, dials: &mut Dials) -> bool {
+        let (lists, is_open) = (self.witness_lists().await, self.status.read().is_opened);
+        let nodes = HashMap::<_, _>::from_iter(
+            lists.iter().flat_map(|list| &list.nodes).map(|node| (&node.address, node)),
+        );
+        dials.retain(|address, (began, dial)| {
+            let is_broken = dial.peek().is_some_and(|it| !it.as_ref().is_some_and(Connection::is_usable));
+            nodes.contains_key(address) && !(is_broken && began.elapsed() >= REDIAL)
+        });
+        let mut echoes = FuturesUnordered::new();
+        for node in lists.iter().flat_map(|list| &list.nodes) {
+            let dial = || (Instant::now(), self.dial_for_trials(node.clone()));
+            let connection = dials.entry(node.address.clone()).or_insert_with(dial).1.clone();
+            echoes.push(async move {
+                let echo = self.take_step(&connection.await?, Step::Echo(0)).await;
+                matches!(echo, Ok(Heard::Echoed(_))).then_some(&node.address)
+            });
+        }
+        let mut reached = Vec::new();
+        loop {
+            let is_reached = |node: &Witness| reached.contains(&&node.address);
+            if lists.iter().all(|it| it.confirms(is_reached) && (is_open || it.is_enough(is_reached))) {
+                return true;
+            }
+            let Some(echo) = echoes.next().await else { return false };
+            reached.extend(echo);
+        }
+    }
+
+    /// The dial goes on when the trial has ended.
+    fn dial_for_trials(&self, node: Witness) -> Shared<BoxFuture<'static, Option<Connection>>> {
+        let server = self.server.clone();
+        let dial = tokio::spawn(async move { server.dial_witness(&node).await.ok() });
+        dial.map(|it| it.ok().flatten()).boxed().shared()
+    }
+
+    async fn witness_lists(&self) -> Vec<WitnessList> {
+        let read = |store: &E::Database, tier| store.get_from(tier, HISTORY_KEY);
+        let stored = self.look_up(Tier::Memory, (Instant::now() + LONGEST).into_std(), read).await;
+        let history = History::decode(stored.ok().flatten().unwrap_or_default()).unwrap_or_default();
+        let present = history.witnesses.or_else(|| self.trials.intended.lock().clone());
+        let lists = history.former_witnesses.into_iter().chain(present);
+        lists.filter(|_| history.stop.is_none()).collect()
+    }
+}
