@@ -32,7 +32,7 @@ impl RequestScope {
     /// What a node is sent. It says how much time is left now, so it is made after any queue.
     pub(crate) fn request(&self, operation: Operation) -> Bytes {
         let (id, time_left_ms) = (self.context.id, self.context.time_left_ms());
-        let tenant = self.context.tenant.0;
-        Request { id, tenant, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
+        let (tenant, client) = (self.context.tenant.0, self.context.client.0.into());
+        Request { id, tenant, client, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
     }
 }

@@ -3,7 +3,7 @@
 use keelhaul_model::limits::SECOND_QUESTION;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::{Priority, time_left};
-use keelhaul_queue::{RequestContext, Tenant};
+use keelhaul_queue::{Client, RequestContext, Tenant};
 use tokio::time::Instant;
 
 /// The context of a request that has just arrived.
@@ -11,7 +11,7 @@ use tokio::time::Instant;
 /// A download or a copy learns its size only from the catalog, and sets its priority then.
 pub(crate) fn of(
     id: u64,
-    tenant: Tenant,
+    (tenant, client): (Tenant, Client),
     time_left_ms: u32,
     operation: Option<&Operation>,
 ) -> RequestContext {
@@ -37,6 +37,7 @@ pub(crate) fn of(
     RequestContext {
         id,
         tenant,
+        client,
         priority,
         deadline,
         patience_ms: if waits { 0 } else { time_left_ms },

@@ -132,7 +132,8 @@ impl Service for Gateway {
             let work = {
                 let request_bytes = request.len();
                 let (id, time_left_ms, via, operation) = decode(mem::take(&mut request));
-                context = context::of(id, session.tenant, time_left_ms, operation.as_ref().ok());
+                let whose = (session.tenant, session.turn(via.as_deref()));
+                context = context::of(id, whose, time_left_ms, operation.as_ref().ok());
                 let known = operation.as_ref().ok();
                 let meter = self.metrics.usage.begin(&session.pass.claims.tenant, known);
                 activity = Arc::new(Activity::new(id, known, meter));

@@ -4,10 +4,10 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use keelhaul_catalog::{BucketName, WriteKey};
-use keelhaul_model::object::{Hello, IdempotencyKey};
+use keelhaul_model::object::{Hello, IdempotencyKey, Via};
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
-use keelhaul_queue::Tenant;
+use keelhaul_queue::{Client, Tenant};
 use prost::Message;
 
 use crate::access::{Access, VerifiedToken};
@@ -20,6 +20,7 @@ pub(crate) struct Session {
     pub(crate) pass: Arc<VerifiedToken>,
     /// Whose share of each resource its requests use.
     pub(crate) tenant: Tenant,
+    client: Client,
     label: String,
     pub(crate) address: SocketAddr,
     /// How many gateways the client asked to be assigned.
@@ -47,6 +48,7 @@ impl Session {
         let wants_reserved_slots = reserved_slots;
         Ok(Self {
             tenant,
+            client: Client::at(&address.to_string()),
             pass,
             address,
             label,
@@ -55,6 +57,12 @@ impl Session {
             stays,
             began,
         })
+    }
+
+    /// Whose turn a request takes. That is the connection's, or if it comes through a proxy, its sender's machine's.
+    pub(crate) fn turn(&self, via: Option<&Via>) -> Client {
+        let host = via.and_then(|via| via.address.rsplit_once(':'));
+        host.map_or(self.client, |(host, _)| Client::at(host))
     }
 
     /// How operators are shown it.

@@ -1,8 +1,7 @@
 //! The one rule for who goes next: of the tenants that are waiting, the one that holds least.
 
-use std::collections::VecDeque;
-
-use crate::Tenant;
+use crate::turns::Turns;
+use crate::{Client, Tenant};
 
 /// What a [`Backlog`] must know about those who wait in it.
 pub trait Waiter {
@@ -10,7 +9,7 @@ pub trait Waiter {
     fn has_left(&self) -> bool;
 }
 
-/// Those who wait for one resource, each tenant's in the order that they came.
+/// Those who wait for one resource. Within a tenant, its clients take turns.
 ///
 /// The tenant that holds least of the resource goes next, and tenants that hold the same alternate.
 /// That is max-min fairness in what is held. It needs no history, and a tenant gains nothing by
@@ -19,7 +18,7 @@ pub trait Waiter {
 pub struct Backlog<W> {
     /// Of two that hold the same, the earlier goes first. Few tenants wait for one resource at one
     /// time, so they are simply searched.
-    tenants: Vec<(Tenant, VecDeque<W>)>,
+    tenants: Vec<(Tenant, Turns<W>)>,
 }
 
 impl<W> Default for Backlog<W> {
@@ -44,23 +43,21 @@ impl<W: Waiter> Backlog<W> {
         self.tenants.iter().map(|(tenant, _)| *tenant)
     }
 
-    /// Puts `waiter` behind the tenant's others.
-    pub fn push(&mut self, tenant: Tenant, waiter: W) {
-        let Some(waiters) = self.of(tenant) else {
-            return self.tenants.push((tenant, VecDeque::from([waiter])));
-        };
-        if waiters.len() == waiters.capacity() {
-            // Grow only for those who still wait, or cancelling would be a way to use memory.
-            waiters.retain(|waiter| !waiter.has_left());
-            waiters.reserve(waiters.len());
+    /// Puts `waiter` behind the client's others.
+    pub fn push(&mut self, tenant: Tenant, client: Client, waiter: W) {
+        if self.of(tenant).is_none() {
+            self.tenants.push((tenant, Turns::new()));
         }
-        waiters.push_back(waiter);
+        if let Some(waiters) = self.of(tenant) {
+            waiters.push(client, waiter);
+        }
     }
 
-    /// The tenant's waiter that has waited longest.
-    pub fn oldest(&mut self, tenant: Tenant) -> Option<&W> {
+    /// The client's waiter that has waited longest. If it has had none lately, that of the tenant's other
+    /// such clients, behind whom it would be.
+    pub fn oldest(&mut self, tenant: Tenant, client: Client) -> Option<&W> {
         self.forget_leavers();
-        self.of(tenant)?.front()
+        self.of(tenant)?.oldest_before(client)
     }
 
     /// Takes out the waiter that is next, if `grant` can give it what it wants. `held` says how much
@@ -71,13 +68,13 @@ impl<W: Waiter> Backlog<W> {
         grant: impl FnOnce(Tenant, &W) -> Option<T>,
     ) -> Option<(W, T)> {
         self.forget_leavers();
-        let heads = self.tenants.iter().map(|(tenant, waiters)| (*tenant, &waiters[0]));
+        let heads = self.tenants.iter().map(|(tenant, waiters)| (*tenant, waiters.next()));
         let (index, (tenant, head)) =
             heads.enumerate().min_by_key(|(_, (tenant, head))| held(*tenant, head))?;
         let granted = grant(tenant, head)?;
         let (_, mut waiters) = self.tenants.remove(index);
-        let next = waiters.pop_front()?;
-        if !waiters.is_empty() {
+        let next = waiters.pop()?;
+        if waiters.len() > 0 {
             self.tenants.push((tenant, waiters));
         }
         Some((next, granted))
@@ -85,13 +82,10 @@ impl<W: Waiter> Backlog<W> {
 
     /// Afterwards, each tenant's first waiter is still waiting.
     fn forget_leavers(&mut self) {
-        self.tenants.retain_mut(|(_, waiters)| {
-            while waiters.pop_front_if(|first| first.has_left()).is_some() {}
-            !waiters.is_empty()
-        });
+        self.tenants.retain_mut(|(_, waiters)| waiters.forget_leavers());
     }
 
-    fn of(&mut self, tenant: Tenant) -> Option<&mut VecDeque<W>> {
+    fn of(&mut self, tenant: Tenant) -> Option<&mut Turns<W>> {
         self.tenants.iter_mut().find(|(known, _)| *known == tenant).map(|(_, waiters)| waiters)
     }
 }

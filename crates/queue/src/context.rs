@@ -22,6 +22,17 @@ impl Tenant {
     }
 }
 
+/// Tells apart those who share a tenant. Two that get the same number only share a turn.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Client(pub u16);
+
+impl Client {
+    /// The client at this address.
+    pub fn at(address: &str) -> Self {
+        Self(Tenant::named(address).0 as u16)
+    }
+}
+
 /// One request, as each resource that it uses sees it. The default stands for
 /// the process's own work.
 #[derive(Clone, Copy, Debug, Default)]
@@ -30,6 +41,8 @@ pub struct RequestContext {
     pub id: u64,
     /// Whose share of each resource it uses.
     pub tenant: Tenant,
+    /// Whose turn it takes, within that share.
+    pub client: Client,
     /// Which link, threads and memory it uses.
     pub priority: Priority,
     /// When its client stops waiting. A transfer that goes at its client's pace has none, and each
@@ -44,6 +57,7 @@ impl RequestContext {
     pub const BACKGROUND: Self = Self {
         id: 0,
         tenant: Tenant(0),
+        client: Client(0),
         priority: Priority::Background,
         deadline: None,
         patience_ms: 0,

@@ -12,7 +12,8 @@
 mod backlog;
 mod context;
 mod queue;
+mod turns;
 
 pub use backlog::{Backlog, Waiter};
-pub use context::{RequestContext, Tenant};
+pub use context::{Client, RequestContext, Tenant};
 pub use queue::{FairQueue, Permit, overloaded};

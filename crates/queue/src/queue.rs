@@ -1,4 +1,4 @@
-//! A semaphore that is fair to tenants, and knows how long they have been waiting.
+//! A semaphore that is fair to tenants and to their clients, and knows how long they have been waiting.
 
 use std::mem;
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use crate::{Backlog, RequestContext, Tenant, backlog};
 
-/// A tenant whose oldest request has waited this long has a standing queue: more work from it would
+/// A client whose oldest request has waited this long has a standing queue: more work from it would
 /// only wait longer. This is about how long a backlog may outlast its burst. A lower limit refuses
 /// work that would have been served, and refusals cost more than waiting does. With a higher one,
 /// waits at twice the capacity, which reach twice the limit, would meet the catalog's timeout of 8 s.
@@ -30,7 +30,7 @@ pub fn overloaded(resource: &str) -> Error {
 /// The permits of one resource, and the requests that wait for them. Clones share it.
 ///
 /// A request is placed by its [`RequestContext`]. Its priority says which permits it may have, and
-/// among the tenants that want those, the [`Backlog`] chooses. A tenant that is alone has every
+/// among the tenants that want those, the [`Backlog`] chooses. A client that is alone has every
 /// permit, in the order that it asked.
 ///
 /// The queue itself refuses nobody, since a request may have done much of its work by the time that
@@ -103,7 +103,7 @@ impl FairQueue {
                 return self.permit(index, request.tenant, weight);
             }
             let (reply, granted) = oneshot::channel();
-            pool.backlog.push(request.tenant, Waiter { weight, since: Instant::now(), reply });
+            pool.backlog.push(request.tenant, request.client, Waiter { weight, since: Instant::now(), reply });
             granted
         };
         granted.await.expect("the queue drops only those who have left it")
@@ -116,11 +116,11 @@ impl FairQueue {
         is_taken.then(|| self.permit(index, request.tenant, weight))
     }
 
-    /// Whether a new request should be refused (P6.d): its own tenant has a standing queue here, or
-    /// has already waited for longer than the request has left. Other tenants' queues do not count.
+    /// Whether a new request should be refused (P6.d): its own client has a standing queue here, or
+    /// has already waited for longer than the request has left. Other clients' queues do not count.
     pub fn is_overloaded(&self, request: &RequestContext) -> bool {
         let mut pool = self.lock(self.pool_of(request));
-        pool.backlog.oldest(request.tenant).is_some_and(|oldest| {
+        pool.backlog.oldest(request.tenant, request.client).is_some_and(|oldest| {
             oldest.since.elapsed() >= request.time_left().map_or(MAX_AGE, |left| left.min(MAX_AGE))
         })
     }
@@ -354,6 +354,18 @@ mod tests {
         advance(MAX_AGE).await;
         drop(young);
         assert_eq!(refused(), [false, false]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn p6_d_a_standing_queue_refuses_no_other_client_of_its_tenant() {
+        let queue = FairQueue::new([1]);
+        let permit = take(&queue, "farm", 1);
+        let mut greedy = Vec::from_iter((0..3).map(|_| join(&queue, "farm", 1)));
+        drop(permit);
+        let _served = greedy.remove(0).await;
+        advance(MAX_AGE).await;
+        let modest = RequestContext { client: crate::Client(1), ..request("farm", None) };
+        assert!(queue.is_overloaded(&request("farm", None)) && !queue.is_overloaded(&modest));
     }
 
     #[tokio::test(start_paused = true)]

@@ -87,6 +87,7 @@ impl Swap {
 /// It waits for no note, so that a shard needs no witnesses.
 pub(crate) fn soon() -> AttemptContext {
     AttemptContext {
+        client: Default::default(),
         tenant: Default::default(),
         deadline: Instant::now() + ATTEMPT,
         proof: Proof::None,

@@ -94,6 +94,7 @@ impl Router {
         let deadline = self.context.step_deadline(self.maps.options.timeout);
         let mut retry = Retry::new(AttemptContext {
             tenant: self.context.tenant,
+            client: self.context.client,
             deadline,
             proof: Default::default(),
         });

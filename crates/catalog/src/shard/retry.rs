@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_queue::Tenant;
+use keelhaul_queue::{Client, Tenant};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
@@ -21,6 +21,7 @@ pub(crate) struct Retry {
     pub(crate) waiting_room: Option<Arc<Semaphore>>,
     seat: Option<OwnedSemaphorePermit>,
     tenant: Tenant,
+    client: Client,
     pause: Duration,
     /// Some command of this call may have been applied, or may yet be.
     pub(crate) in_doubt: bool,
@@ -28,11 +29,11 @@ pub(crate) struct Retry {
 
 impl Retry {
     pub(crate) fn until(deadline: Instant) -> Self {
-        Self::new(AttemptContext { tenant: Tenant::default(), deadline, proof: Default::default() })
+        Self::new(AttemptContext::own(deadline, Default::default()))
     }
 
     /// For another call with the same tenant and deadline.
-    pub(crate) fn new(AttemptContext { tenant, deadline, .. }: AttemptContext) -> Self {
+    pub(crate) fn new(AttemptContext { tenant, client, deadline, .. }: AttemptContext) -> Self {
         let pause = 2 * ROUND_TRIP;
         Self {
             deadline,
@@ -41,13 +42,14 @@ impl Retry {
             waiting_room: None,
             seat: None,
             tenant,
+            client,
             pause,
             in_doubt: false,
         }
     }
 
     pub(crate) fn attempt(&self) -> AttemptContext {
-        AttemptContext { tenant: self.tenant, deadline: self.deadline, proof: Default::default() }
+        AttemptContext { tenant: self.tenant, client: self.client, deadline: self.deadline, proof: Default::default() }
     }
 
     /// Whether the call has too little time left to be sure of another attempt.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use keelhaul_model::cluster::Shard;
 use keelhaul_model::note::{Order, Standing};
-use keelhaul_queue::{RequestContext, Tenant};
+use keelhaul_queue::{Client, RequestContext, Tenant};
 use prometheus_client::registry::Registry;
 pub use remote::protocol::{Proof, Query, Span};
 pub use remote::{Remote, Subscription};
@@ -85,10 +85,19 @@ pub trait ShardClient: Send + Sync + 'static {
 pub struct AttemptContext {
     /// Whose share of the shard it uses.
     pub tenant: Tenant,
+    /// Whose turn it takes, within that share.
+    pub client: Client,
     /// When its caller stops waiting.
     pub deadline: Instant,
     /// What the shard must have done before it answers.
     pub proof: Proof,
+}
+
+impl AttemptContext {
+    /// For the process's own work.
+    pub fn own(deadline: Instant, proof: Proof) -> Self {
+        Self { tenant: Tenant::default(), client: Client::default(), deadline, proof }
+    }
 }
 
 /// The kinds of work that have a queue each.

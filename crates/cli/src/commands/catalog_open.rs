@@ -32,7 +32,7 @@ pub(super) async fn run(Args { config, without }: Args) -> anyhow::Result<()> {
     let (id, endpoints) = (config.shard, config.members.into_iter().map(|it| it.address).collect());
     let shard = Remote::new(Vec::new(), &tls).shard(&Shard { id, endpoints, ..Shard::default() });
     let deadline = Instant::now() + PATIENCE;
-    let attempt = AttemptContext { tenant: Default::default(), deadline, proof: Proof::None };
+    let attempt = AttemptContext::own(deadline, Proof::None);
     // The first order only asks, so that a mistyped name changes nothing.
     let mut order = Order::default();
     loop {

@@ -359,7 +359,7 @@ impl Budget {
         {
             let mut queues = self.0.queues.lock();
             let id = tenant.as_ref().map(|tenant| tenant.id).unwrap_or_default();
-            queues[purpose as usize].push(id, Waiter { tenant, bytes, reply });
+            queues[purpose as usize].push(id, Default::default(), Waiter { tenant, bytes, reply });
             self.0.waiting.store(queues.iter().map(Backlog::len).sum(), SeqCst);
         }
         self.note_refusal();

@@ -25,7 +25,7 @@ use keelhaul_model::limits::{MAX_LINK_STREAMS, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority, time_left};
 use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, ServerStream, Service};
 use keelhaul_node::{LinkThread, LinkThreads, Node, Peer, Role, Shutdown};
-use keelhaul_queue::{FairQueue, RequestContext, Tenant};
+use keelhaul_queue::{Client, FairQueue, RequestContext, Tenant};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::runtime::Handle;
@@ -266,10 +266,10 @@ impl Service for StorageService {
                 }
                 return stream.finish(Code::OK, keelhaul_model::now_ms().encode_to_vec().into());
             }
-            Ok(Request { id, tenant, time_left_ms, operation: Some(operation) }) => {
+            Ok(Request { id, tenant, client, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
                 let (tenant, priority) = (Tenant(tenant), caller.priority());
-                let context = &RequestContext { id, tenant, priority, deadline, patience_ms: 0 };
+                let context = &RequestContext { id, tenant, client: Client(client as u16), priority, deadline, patience_ms: 0 };
                 let _counted = self.metrics.begin(&operation);
                 let span = context.debug_span();
                 let performing = self.perform(&caller, operation, context, &stream);

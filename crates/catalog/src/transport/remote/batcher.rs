@@ -86,10 +86,10 @@ impl<K: Kind> Batcher<K> {
     pub(super) async fn call(
         self: &Arc<Self>,
         input: K::Input,
-        AttemptContext { tenant, deadline, .. }: AttemptContext,
+        AttemptContext { tenant, client, deadline, .. }: AttemptContext,
     ) -> Result<K::Output, Fault> {
         let unsent = || self.members.unavailable("a shard did not take the request in time");
-        let request = RequestContext { tenant, ..RequestContext::default() };
+        let request = RequestContext { tenant, client, ..RequestContext::default() };
         let permit = timeout_at(deadline, self.admission.acquire(&request, 1)).await;
         let permit = permit.map_err(|_| unsent())?;
         let (reply, answer) = oneshot::channel();

@@ -18,7 +18,7 @@ use futures::future::{BoxFuture, join_all};
 use keelhaul_model::note::{Order, Standing};
 use keelhaul_model::{ShardId, cluster};
 use keelhaul_mux::{Budget, Dialer};
-use keelhaul_queue::{RequestContext, Tenant};
+use keelhaul_queue::RequestContext;
 use parking_lot::{Mutex, RwLock};
 use prometheus_client::registry::Registry;
 use tokio::time::{Instant, sleep, timeout_at};
@@ -408,7 +408,7 @@ impl ShardClient for Shard {
     fn remind(&self) {
         if self.members.memory.is_unshown() {
             let (deadline, proof) = (Instant::now() + 2 * SILENT_AFTER, Proof::None);
-            let attempt = AttemptContext { tenant: Tenant::default(), deadline, proof };
+            let attempt = AttemptContext::own(deadline, proof);
             let reads = self.queues(proof).reads.clone();
             tokio::spawn(async move { reads.call(Query::default(), attempt).await.ok() });
         }

@@ -164,6 +164,7 @@ pub(crate) async fn is_refused<T>(call: impl Future<Output = Result<T, Error>>) 
 pub(crate) fn attempt() -> AttemptContext {
     AttemptContext {
         tenant: Tenant::default(),
+        client: Default::default(),
         deadline: Instant::now() + TIMEOUT,
         proof: Default::default(),
     }

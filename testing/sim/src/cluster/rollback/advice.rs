@@ -91,8 +91,7 @@ impl Rollbacks<'_> {
         let shard = Shard { id: ShardId(shard), endpoints, ..Shard::default() };
         let shard = Remote::new(Vec::new(), &tls.expect("a keeper's credentials")).shard(&shard);
         let without = nodes.iter().map(|name| (*name).to_owned()).collect();
-        let (tenant, deadline) = (Default::default(), Instant::now() + POLL);
-        let attempt = AttemptContext { tenant, deadline, proof: Proof::None };
+        let attempt = AttemptContext::own(Instant::now() + POLL, Proof::None);
         shard.order(Order { without, ..Order::default() }, attempt).await.ok();
     }
 }
