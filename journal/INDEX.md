@@ -237,6 +237,7 @@
 - [A shard's members are fixed, and keys move only to a place that is empty](fixed-shards.md). Old rows had brought deleted objects back.
 - [A shard grows from three members to five by changing over at once](growing-a-shard.md). From three members to five with no stop.
 - [Each commit counts its bucket's usage, and indexes by time what a rule covers](index-by-time.md). Expiry would have rested for 53 days.
+- [A leader is replaced when it fails a trial that another member passes](leaders-on-trial.md). Judge a leader by what its callers get, and tell load from a fault by a call that skips the queue.
 - [Every wait is counted by the shard's own clock](logical-clock.md). Wrong wall clocks could have a delete applied twice.
 - [The cluster map is kept in pages, and followed by its changes](map-in-pages.md). A change of the map costs what it changes.
 - [A key range moves as files and a log of changes](moves-by-files.md). Copying row by row would have taken hours.

@@ -33,6 +33,8 @@ impl RequestScope {
     pub(crate) fn request(&self, operation: Operation) -> Bytes {
         let (id, time_left_ms) = (self.context.id, self.context.time_left_ms());
         let (tenant, client) = (self.context.tenant.0, self.context.client.0.into());
-        Request { id, tenant, client, time_left_ms, operation: Some(operation) }.encode_to_vec().into()
+        Request { id, tenant, client, time_left_ms, operation: Some(operation) }
+            .encode_to_vec()
+            .into()
     }
 }

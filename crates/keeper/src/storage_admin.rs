@@ -211,8 +211,13 @@ impl StorageAdmin {
         // Whether a node is up is judged by its status, so nothing may delay that.
         let is_status = matches!(operation, Operation::Status(_) | Operation::TryLinks(_));
         let priority = if is_status { Priority::Small } else { Priority::Background };
-        let request =
-            Request { id: rand::random(), tenant: 0, client: 0, time_left_ms: 0, operation: Some(operation) };
+        let request = Request {
+            id: rand::random(),
+            tenant: 0,
+            client: 0,
+            time_left_ms: 0,
+            operation: Some(operation),
+        };
         let request = Bytes::from(request.encode_to_vec());
         let end = sent.is_empty().then(Bytes::new);
         let open = Open { end, credit: Credit::Window, ..Open::new(request) };

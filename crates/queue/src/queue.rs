@@ -103,7 +103,11 @@ impl FairQueue {
                 return self.permit(index, request.tenant, weight);
             }
             let (reply, granted) = oneshot::channel();
-            pool.backlog.push(request.tenant, request.client, Waiter { weight, since: Instant::now(), reply });
+            pool.backlog.push(
+                request.tenant,
+                request.client,
+                Waiter { weight, since: Instant::now(), reply },
+            );
             granted
         };
         granted.await.expect("the queue drops only those who have left it")

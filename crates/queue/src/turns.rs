@@ -49,7 +49,8 @@ impl<W: Waiter> Turns<W> {
 
     /// The waiter that has waited longest, of those behind which the client's next would be.
     pub(crate) fn oldest_before(&mut self, client: Client) -> Option<&W> {
-        let ahead = if self.queues.contains_key(&client) { client } else { *self.newcomers.front()? };
+        let ahead =
+            if self.queues.contains_key(&client) { client } else { *self.newcomers.front()? };
         self.forget_leavers_of(ahead);
         self.queues[&ahead].front()
     }
@@ -75,7 +76,8 @@ impl<W: Waiter> Turns<W> {
     pub(crate) fn pop(&mut self) -> Option<W> {
         let is_newcomer = self.is_newcomers_turn();
         let client = self.line_mut().pop_front()?;
-        self.newcomers_in_a_row = if is_newcomer { self.newcomers_in_a_row.saturating_add(1) } else { 0 };
+        self.newcomers_in_a_row =
+            if is_newcomer { self.newcomers_in_a_row.saturating_add(1) } else { 0 };
         self.regulars.push_back(client);
         self.len -= 1;
         self.queues.get_mut(&client)?.pop_front()

@@ -65,16 +65,11 @@ async fn o_110_a_source_that_can_confirm_no_write_is_copied() {
         for name in ["storage-1", "storage-2"].into_iter().chain(leader.map(|it| &*it.name)) {
             east.cluster.kill(name);
         }
-        let serves = async || east.client.list_page(BUCKET, &Default::default()).await.is_ok();
-        let is_copied = async || west.names().await == ["film"];
-        if serves().await {
-            let _running = Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
-            // A source may also stop serving after its first list, and then says nothing of the mirror.
-            eventually("it is copied", async || is_copied().await || !serves().await).await;
-            if is_copied().await {
-                return;
-            }
+        if east.client.list_page(BUCKET, &Default::default()).await.is_ok() {
+            break;
         }
         east.cluster.start_all();
     }
+    let _running = Running::start(mirror(&east.config(), &west.config(), BUCKET, ""));
+    eventually("it is copied", async || west.names().await == ["film"]).await;
 }

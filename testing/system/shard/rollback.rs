@@ -216,6 +216,26 @@ async fn p1_h_with_two_domains_down_a_warm_leader_serves_reads_and_the_map_and_c
     .await;
 }
 
+/// The long timeout has the leader count on the dead member for long enough to take the write.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_b_a_write_that_is_not_secured_hides_only_its_own_keys() {
+    let mut shard = Shard::with_witnesses(3, "election_timeout = '5s'").await;
+    let client = shard.client();
+    eventually_some("the map is set", async || Swap::set("map", SAVED).send(&client).await.ok())
+        .await;
+    shard.kill_storage(&[0, 1]);
+    let follower = (shard.wait_until_healthy().await + 1) % 3;
+    shard.kill(&[follower]);
+    let lease = Swap::set("lease", SAVED).send(&client).await;
+    assert!(matches!(lease, Err(Fault::Unknown(_))), "{lease:?}");
+
+    get(&client, "lease").await.expect_err("one old disk could undo it");
+    assert_eq!(
+        eventually_some("the map is read", async || get(&client, "map").await.ok()).await,
+        SAVED
+    );
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_h_a_copy_from_before_a_change_of_witnesses_is_stopped_by_the_former_ones() {
     let mut shard = Shard::with_witnesses(1, "").await;

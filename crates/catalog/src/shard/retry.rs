@@ -49,7 +49,12 @@ impl Retry {
     }
 
     pub(crate) fn attempt(&self) -> AttemptContext {
-        AttemptContext { tenant: self.tenant, client: self.client, deadline: self.deadline, proof: Default::default() }
+        AttemptContext {
+            tenant: self.tenant,
+            client: self.client,
+            deadline: self.deadline,
+            proof: Default::default(),
+        }
     }
 
     /// Whether the call has too little time left to be sure of another attempt.

@@ -91,6 +91,7 @@ pub struct Member<S, L: LogReader, C> {
     actions: Vec<Action<C>>,
     written_keys: Vec<KeyHash>,
     unconfirmed: Unconfirmed,
+    unsecured: Unconfirmed,
 }
 
 impl<S: Store, L: LogReader, C> Member<S, L, C> {
@@ -104,8 +105,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     ) -> Result<Self, DiskError> {
         let applied = store.applied().position;
         let log = Log::new(reader, stored, &settings, applied)?;
-        let unconfirmed = Unconfirmed::default();
+        let [unconfirmed, unsecured] = [(); 2].map(|()| Unconfirmed::default());
         unconfirmed.start_at(store.applied());
+        unsecured.start_unsecured_at(store.applied());
         Ok(Self {
             consensus: Consensus::new(&settings, run, log, applied.index),
             health: Health::new(&settings, now),
@@ -128,6 +130,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             actions: Vec::new(),
             written_keys: Vec::new(),
             unconfirmed,
+            unsecured,
         })
     }
 
@@ -191,7 +194,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
 
     /// Whether it is a majority with those who have answered a ping that it sent `at` that time or later.
     pub fn has_majority_since(&self, at: Instant) -> bool {
-        let answers = self.health.pongs().filter(|(_, pong)| pong.sent_us >= self.health.own_us(at));
+        let answers =
+            self.health.pongs().filter(|(_, pong)| pong.sent_us >= self.health.own_us(at));
         answers.count() + 1 >= self.settings.majority()
     }
 
@@ -283,7 +287,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     pub fn hear_complaint(&mut self, complaint: Complaint, now: Instant) {
         self.count_quiet_ticks(now);
         let held_up = self.health.pongs().map(|(_, pong)| Duration::from_micros(pong.held_us));
-        let delay = held_up.fold(self.consensus.suspicion.held_up().max(self.sync_time(now)), Duration::max);
+        let delay = held_up
+            .fold(self.consensus.suspicion.held_up().max(self.sync_time(now)), Duration::max);
         self.consensus.on_complaint(complaint, delay, now, &mut self.actions);
     }
 
@@ -391,6 +396,11 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     /// The keys of its store that no client may read yet.
     pub fn unconfirmed(&self) -> &Unconfirmed {
         &self.unconfirmed
+    }
+
+    /// The keys that not even a read which needs no proof may see yet.
+    pub fn unsecured(&self) -> &Unconfirmed {
+        &self.unsecured
     }
 
     /// Its store.
@@ -534,6 +544,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             }
             if payload.checksum_before.is_some() {
                 applied.unsecured = payload.unsecured;
+                if payload.unsecured == 0 {
+                    self.unsecured.settle(position.index);
+                }
             }
             applied.position = position;
             if let Some(clock_ms) = payload.clock_ms {
@@ -546,6 +559,9 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             for effect in payload.into_effects() {
                 let effect = effect?;
                 self.unconfirmed.record(position.index, &effect);
+                if applied.unsecured == position.index {
+                    self.unsecured.record(position.index, &effect);
+                }
                 effects.push(effect);
                 applied.last_write = position.index;
             }

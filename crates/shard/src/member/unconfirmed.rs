@@ -2,6 +2,9 @@
 //!
 //! Each entry says how far its leader's writes are [settled](super::Applied::settled). So every member
 //! knows these keys, and a new leader that can reach no witness still serves all the others.
+//!
+//! A second such set has the keys of the writes that need no proof and are not yet
+//! [secured](super::Status::secured). So a keeper's lease that is left so does not hide the cluster map.
 
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included};
@@ -53,6 +56,11 @@ impl Unconfirmed {
     pub(crate) fn start_at(&self, applied: Applied) {
         self.settle(applied.settled);
         self.0.write().unknown = applied.last_write;
+    }
+
+    /// The same, for the set of those that are not secured.
+    pub(crate) fn start_unsecured_at(&self, applied: Applied) {
+        self.0.write().unknown = applied.unsecured;
     }
 
     /// An effect of the entry with this index is about to be applied.

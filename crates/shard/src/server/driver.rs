@@ -149,6 +149,7 @@ impl<E: Engine> Driver<E> {
             // This waits for the disk, but a member that needs a copy has nothing else to do.
             self.run.folder.adopt(&copy)?;
             self.run.unconfirmed.start_at(copy.applied());
+            self.run.unsecured.start_unsecured_at(copy.applied());
             *self.run.store.write() = copy.clone();
             self.run.subscribers.dismiss_all();
             self.run.server.metrics.refills.inc();

@@ -129,7 +129,10 @@ impl<E: Engine> Service for Run<E> {
             }
             (Some(Operation::Trial(trial)), Caller::Writer(_)) => {
                 let passed = Box::pin(self.stand_trial(trial.clone())).await;
-                passed.map(|lag| Response { lag_us: lag.as_micros() as u64, ..self.response(&self.status.read()) })
+                passed.map(|lag| Response {
+                    lag_us: lag.as_micros() as u64,
+                    ..self.response(&self.status.read())
+                })
             }
             (Some(Operation::Read(read)), Caller::Reader) if is_for_anybody(&read.queries) => {
                 // A mark can stop the shard, and this role may change nothing.
@@ -329,7 +332,12 @@ impl<E: Engine> Run<E> {
             self.execute(Vec::new(), Terms { shown: None, is_first: false, ..terms }).await?;
             is_confirmed = true;
         } else if terms.proof == Proof::None {
-            self.until_secured(status.term, last_unawaited, terms.deadline).await?;
+            let is_affected = |(found, query): (&Found, &Query)| {
+                self.unsecured.affects(&Query { incidental: 0, ..query.clone() }, found)
+            };
+            let awaited =
+                if found.iter().zip(&read.queries).any(is_affected) { last_unawaited } else { 0 };
+            self.until_secured(status.term, awaited, terms.deadline).await?;
         } else if terms.proof == Proof::Usual && session.serves_clients {
             // To wait here would hold up the rest of the batch, and the batches behind it.
             for (found, query) in found.iter_mut().zip(&read.queries) {

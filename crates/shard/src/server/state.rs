@@ -90,6 +90,7 @@ pub(super) struct Run<E: Engine> {
     /// The member's, as of the driver's last step.
     pub(super) status: RwLock<Status>,
     pub(super) unconfirmed: Unconfirmed,
+    pub(super) unsecured: Unconfirmed,
     /// Wakes its waiters when the term or the leader in `status` has changed, or a write may have been secured.
     pub(super) status_changed: Notify,
     pub(super) inbox: mpsc::Sender<Event<E>>,
@@ -138,6 +139,7 @@ impl<E: Engine> Run<E> {
             notes: Notes::new(log.notes()),
             store: member.store().clone().into(),
             unconfirmed: member.unconfirmed().clone(),
+            unsecured: member.unsecured().clone(),
             // The driver announces a leader when that changes, and a member that is alone starts as one.
             status: Status { leader: None, ..member.status() }.into(),
             server,

@@ -86,7 +86,8 @@ impl<E: Engine> Run<E> {
             }
             let began = Instant::now();
             let trial = async {
-                let both = tokio::join!(self.reaches_majority(), self.reaches_witnesses(&mut dials));
+                let both =
+                    tokio::join!(self.reaches_majority(), self.reaches_witnesses(&mut dials));
                 both == (true, true)
             };
             let is_fit = self.status.read().is_fit;
@@ -111,7 +112,8 @@ impl<E: Engine> Run<E> {
             lists.iter().flat_map(|list| &list.nodes).map(|node| (&node.address, node)),
         );
         dials.retain(|address, (began, dial)| {
-            let is_broken = dial.peek().is_some_and(|it| !it.as_ref().is_some_and(Connection::is_usable));
+            let is_broken =
+                dial.peek().is_some_and(|it| !it.as_ref().is_some_and(Connection::is_usable));
             nodes.contains_key(address) && !(is_broken && began.elapsed() >= REDIAL)
         });
         let mut echoes = FuturesUnordered::new();
@@ -126,7 +128,10 @@ impl<E: Engine> Run<E> {
         let mut reached = Vec::new();
         loop {
             let is_reached = |node: &Witness| reached.contains(&&node.address);
-            if lists.iter().all(|it| it.confirms(is_reached) && (is_open || it.is_enough(is_reached))) {
+            if lists
+                .iter()
+                .all(|it| it.confirms(is_reached) && (is_open || it.is_enough(is_reached)))
+            {
                 return true;
             }
             let Some(echo) = echoes.next().await else { return false };
@@ -144,7 +149,8 @@ impl<E: Engine> Run<E> {
     async fn witness_lists(&self) -> Vec<WitnessList> {
         let read = |store: &E::Database, tier| store.get_from(tier, HISTORY_KEY);
         let stored = self.look_up(Tier::Memory, (Instant::now() + LONGEST).into_std(), read).await;
-        let history = History::decode(stored.ok().flatten().unwrap_or_default()).unwrap_or_default();
+        let history =
+            History::decode(stored.ok().flatten().unwrap_or_default()).unwrap_or_default();
         let present = history.witnesses.or_else(|| self.trials.intended.lock().clone());
         let lists = history.former_witnesses.into_iter().chain(present);
         lists.filter(|_| history.stop.is_none()).collect()

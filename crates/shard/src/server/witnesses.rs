@@ -14,8 +14,7 @@ use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_model::ShardId;
 use keelhaul_model::chunk::LinkHello;
 use keelhaul_model::note::{
-    Author, Mark, NoteReply, NoteRequest, Order, Standing, Witness, WitnessList,
-    note_request,
+    Author, Mark, NoteReply, NoteRequest, Order, Standing, Witness, WitnessList, note_request,
 };
 use keelhaul_mux::{Connection, Credit, task};
 use keelhaul_node::Role;
@@ -55,7 +54,10 @@ impl Witnesses {
 }
 
 impl Server {
-    pub(super) async fn dial_witness(&self, node: &Witness) -> Result<Connection, keelhaul_mux::Error> {
+    pub(super) async fn dial_witness(
+        &self,
+        node: &Witness,
+    ) -> Result<Connection, keelhaul_mux::Error> {
         let (name, hello) = match node.member_of.map(ShardId) {
             None => (Role::Storage.node_dns_name(&node.name), LinkHello::default().encode_to_vec()),
             Some(shard) => {
@@ -146,7 +148,8 @@ impl<E: Engine> Run<E> {
 
     /// The names of those of the nodes that this member can dial.
     pub(super) async fn reach(&self, list: &WitnessList) -> Vec<Bytes> {
-        let dials = list.nodes.iter().map(|node| timeout(REACH_WITHIN, self.server.dial_witness(node)));
+        let dials =
+            list.nodes.iter().map(|node| timeout(REACH_WITHIN, self.server.dial_witness(node)));
         let dials = list.nodes.iter().zip(join_all(dials).await);
         dials.filter(|it| matches!(it.1, Ok(Ok(_)))).map(|it| it.0.name.clone().into()).collect()
     }

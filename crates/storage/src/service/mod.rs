@@ -269,7 +269,14 @@ impl Service for StorageService {
             Ok(Request { id, tenant, client, time_left_ms, operation: Some(operation) }) => {
                 let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
                 let (tenant, priority) = (Tenant(tenant), caller.priority());
-                let context = &RequestContext { id, tenant, client: Client(client as u16), priority, deadline, patience_ms: 0 };
+                let context = &RequestContext {
+                    id,
+                    tenant,
+                    client: Client(client as u16),
+                    priority,
+                    deadline,
+                    patience_ms: 0,
+                };
                 let _counted = self.metrics.begin(&operation);
                 let span = context.debug_span();
                 let performing = self.perform(&caller, operation, context, &stream);

@@ -280,9 +280,10 @@ impl Caller {
         body: Vec<Block>,
         credit: Credit,
     ) -> Result<Vec<Block>, ErrorKind> {
-        let request = Request { id: 1, tenant: 0, client: 0, time_left_ms: 0, operation: Some(operation) }
-            .encode_to_vec()
-            .into();
+        let request =
+            Request { id: 1, tenant: 0, client: 0, time_left_ms: 0, operation: Some(operation) }
+                .encode_to_vec()
+                .into();
         let open = Open { request, body, end: Some(Bytes::new()), credit };
         let stream = self.link.open(open).await.map_err(kind)?;
         let mut blocks = Vec::new();

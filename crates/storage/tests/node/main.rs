@@ -142,7 +142,8 @@ async fn p6_d_a_seal_whose_time_has_run_out_is_not_made() {
     let Chunk { id, salt, origin, .. } = sample.chunk;
     let seal = Some(Seal { chunk, owner, epoch: Epoch(1), piece: None });
     let operation = Some(Operation::Append(Append { id, first_block: 0, salt, origin, seal }));
-    let request = Request { id: 1, tenant: 0, client: 0, time_left_ms: 1, operation }.encode_to_vec();
+    let request =
+        Request { id: 1, tenant: 0, client: 0, time_left_ms: 1, operation }.encode_to_vec();
     let stream = gateway.link.open(Open::new(request)).await.unwrap();
     // The request's one millisecond begins when the node has read it.
     until(&site.call(Role::Keeper, &node).await, |status| status.load > 0).await;

@@ -319,9 +319,10 @@ impl World {
             Input::Message(from, message) => process.member.receive(from, message, now),
             Input::Refused(by) => process.member.refused_by(MemberId(by as u64 + 1), now),
             Input::Complaint => {
- let complaint = Complaint { term: process.status.term.0, failing_ms: u32::MAX, patience_ms: 0 };
- process.member.hear_complaint(complaint, now);
- }
+                let complaint =
+                    Complaint { term: process.status.term.0, failing_ms: u32::MAX, patience_ms: 0 };
+                process.member.hear_complaint(complaint, now);
+            }
             Input::Call(call) => process.member.submit(call),
             Input::Written(number) => process.member.written(number, now),
             Input::Measured(usage) => process.member.measured(usage),

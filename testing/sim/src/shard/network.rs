@@ -51,7 +51,9 @@ impl Kind {
             },
             Message::RejoinRequest(_) => Self::RejoinRequest,
             Message::RejoinReply(_) => Self::RejoinReply,
-            Message::Ping(_) | Message::Pong(_) | Message::Clearance(_) | Message::Claim(_) => Self::Other,
+            Message::Ping(_) | Message::Pong(_) | Message::Clearance(_) | Message::Claim(_) => {
+                Self::Other
+            }
         }
     }
 }

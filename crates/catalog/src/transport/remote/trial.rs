@@ -165,18 +165,21 @@ impl Members {
             if last_pass.is_some() && lag >= STARVED {
                 return Starved;
             }
-            let is_better = |own: &Duration| TIMELY.max(*own * TIMES_AS_FAST) < took.max(began - at);
+            let is_better =
+                |own: &Duration| TIMELY.max(*own * TIMES_AS_FAST) < took.max(began - at);
             let complaint = slowest.filter(is_better).map(|own| Complaint {
                 term: route.term.0,
                 failing_ms: (began - failing_since).as_millis() as u32,
-                patience_ms: (usual * USUAL_REQUESTS).max(own.max(lag) * SLOWEST_TRIALS).as_millis() as u32,
+                patience_ms: (usual * USUAL_REQUESTS).max(own.max(lag) * SLOWEST_TRIALS).as_millis()
+                    as u32,
             });
             let passed = self.try_member(rival, complaint).await;
             let took = began.elapsed();
             // What took far longer was a fault that has ended.
             let counts = passed.is_some() && took < SILENT_AFTER / 2;
             slowest = slowest.max(Some(took)).filter(|_| counts && is_passing);
-            failing_since = if counts { failing_since + took.saturating_sub(TIMELY) } else { Instant::now() };
+            failing_since =
+                if counts { failing_since + took.saturating_sub(TIMELY) } else { Instant::now() };
             is_passing = counts;
             let due = Instant::now().max(began + (POLL / 2).max(slowest.unwrap_or_default()));
             sleep_until(due).await;

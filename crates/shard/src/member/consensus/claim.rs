@@ -47,9 +47,11 @@ impl Claim {
     /// `delay` is this member's time for a sync, or any member's hold-up if that is longer.
     pub(super) fn hear(&mut self, complaint: Complaint, delay: Duration, now: Instant) -> Step {
         let Complaint { term, failing_ms, patience_ms } = complaint;
-        let [failing, patience] = [failing_ms, patience_ms].map(|it| Duration::from_millis(it.into()));
+        let [failing, patience] =
+            [failing_ms, patience_ms].map(|it| Duration::from_millis(it.into()));
         self.patience.take_if(|(greatest, until)| *greatest <= patience || *until <= now);
-        let (patience, _) = *self.patience.get_or_insert((patience, now + self.timeout * PATIENT_TIMEOUTS));
+        let (patience, _) =
+            *self.patience.get_or_insert((patience, now + self.timeout * PATIENT_TIMEOUTS));
         let is_resting = self.led.is_some_and(|at| now < at + self.timeout * RESTING_TIMEOUTS.0);
         let least = match is_resting {
             true => self.timeout * RESTING_TIMEOUTS.1,
@@ -86,7 +88,8 @@ mod tests {
     #[test]
     fn a_member_asks_first_and_stands_only_if_that_is_ignored() {
         let (mut claim, now) = (Claim::new(500 * MS), Instant::now());
-        let steps = [50, 90, 100, 120, 130].map(|ms| claim.hear(complaint(1, ms), MS, now + ms * MS));
+        let steps =
+            [50, 90, 100, 120, 130].map(|ms| claim.hear(complaint(1, ms), MS, now + ms * MS));
         assert_eq!(steps, [Step::Wait, Step::Ask, Step::Wait, Step::Stand, Step::Ask]);
         assert_eq!(claim.hear(complaint(2, 200), MS, now + 200 * MS), Step::Ask, "of a new leader");
     }

@@ -151,7 +151,11 @@ impl<L: LogReader> Consensus<L> {
         match self.claim.hear(complaint, delay, now) {
             Step::Wait => {}
             Step::Ask => {
-                tracing::warn!(?complaint, ?delay, "claiming the lead, since the leader fails its callers");
+                tracing::warn!(
+                    ?complaint,
+                    ?delay,
+                    "claiming the lead, since the leader fails its callers"
+                );
                 actions.push(Action::Send(leader, Message::Claim(term)));
             }
             Step::Stand => {
@@ -263,8 +267,11 @@ impl<L: LogReader> Consensus<L> {
         let is_addressed = message.from == from.0 && message.to == self.settings.id.0;
         let is_admitted =
             self.rejoin.as_ref().is_none_or(|it| it.admits(&message, self.raft.last()));
-        let is_shunned = self.contest.as_ref().and_then(|it| it.shunned) == Some(Term(message.term));
-        if is_shunned && matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat) {
+        let is_shunned =
+            self.contest.as_ref().and_then(|it| it.shunned) == Some(Term(message.term));
+        if is_shunned
+            && matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat)
+        {
             return;
         }
         // A message with no term is a proposal, which only the leader itself may make.

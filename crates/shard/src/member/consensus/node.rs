@@ -226,7 +226,9 @@ impl<L: LogReader> Raft<L> {
         entries.retain(|entry| entry.index > self.applied);
         if entries.is_empty() && self.is_ahead_of_its_disk() {
             let (log, context) = (&self.node.raft.raft_log, raft::GetEntriesContext::empty(false));
-            entries = log.slice(self.applied + 1, log.committed + 1, APPLY_BYTES, context).unwrap_or_default();
+            entries = log
+                .slice(self.applied + 1, log.committed + 1, APPLY_BYTES, context)
+                .unwrap_or_default();
         }
         self.applied = entries.last().map_or(self.applied, |last| last.index);
         entries
@@ -393,7 +395,10 @@ impl<L: LogReader> Raft<L> {
 
     /// Whether there is something to drain.
     pub(crate) fn has_work(&self) -> bool {
-        self.node.has_ready() || self.node.store().is_dirty() || !self.replies.is_empty() || self.is_ahead_of_its_disk()
+        self.node.has_ready()
+            || self.node.store().is_dirty()
+            || !self.replies.is_empty()
+            || self.is_ahead_of_its_disk()
     }
 
     /// Tells Raft what is on the disk, and sends the messages that waited for that.

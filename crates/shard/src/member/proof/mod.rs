@@ -66,7 +66,9 @@ pub(super) struct Prover {
     last_awaited: u64,
     /// Of the last that needs no proof, and is to be [secured](Self::secured) instead.
     pub(super) last_unawaited: u64,
-    /// Of the last that no client may read until it is confirmed.
+    /// The log's last entry says that that one is not secured.
+    is_called_unsecured: bool,
+    /// Of the last write that no client may read until it is confirmed.
     last_withheld: u64,
     /// Of the last entry that writes the history.
     last_change: u64,
@@ -157,6 +159,7 @@ impl Prover {
                 0
             },
             last_unawaited: applied.unsecured,
+            is_called_unsecured: applied.unsecured > 0,
             last_change: 0,
             confirmed: 0,
             echoed: 0,
@@ -342,6 +345,7 @@ impl Prover {
         }
         payload.unsecured =
             if self.last_unawaited > self.secured() { self.last_unawaited } else { 0 };
+        self.is_called_unsecured = payload.unsecured > 0;
         payload.settled =
             if self.last_withheld <= self.confirmed { self.end } else { self.confirmed };
         payload.archived = Some(self.backlog.archived(&self.applied));
@@ -448,7 +452,9 @@ impl Prover {
     }
 
     fn needs_entry(&self) -> bool {
+        // A later leader may have no way to find out that a write was secured.
         self.has_changed
+            || self.is_called_unsecured && self.last_unawaited <= self.secured()
             || self.links.needs_entry(self.end)
             || self.neighbours.needs_entry(self.end)
     }
