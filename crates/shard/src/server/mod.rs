@@ -8,6 +8,7 @@
 //! When either of those two has nothing else to do, it sends the replies that its work has made due.
 
 mod creation;
+mod docket;
 mod driver;
 mod growth;
 mod link_check;

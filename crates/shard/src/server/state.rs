@@ -14,13 +14,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::creation::Creation;
+use super::docket::Docket;
 use super::metrics::Metrics;
 use super::notes::Notes;
 use super::peers::Peers;
 use super::reads::Reads;
 use super::subscribers::Subscribers;
 use super::tally::Tallies;
-use super::trial::Trials;
 use crate::engine::{Engine, Log};
 use crate::member::{
     self, DiskError, DiskUsage, Heard, MemberId, Message, Settings, Status, Unconfirmed,
@@ -99,7 +99,7 @@ pub(super) struct Run<E: Engine> {
     pub(super) tallies: Tallies,
     pub(super) notes: Notes,
     pub(super) reads: Reads,
-    pub(super) trials: Trials,
+    pub(super) docket: Docket,
     pub(super) subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
     pub(super) needs_new_log: AtomicBool,
@@ -149,7 +149,7 @@ impl<E: Engine> Run<E> {
             inbox,
             peers,
             reads: Reads::default(),
-            trials: Trials::default(),
+            docket: Docket::default(),
             needs_new_log: AtomicBool::default(),
         }))
     }

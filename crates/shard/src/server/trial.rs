@@ -14,11 +14,11 @@ use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::protocol::Trial;
 use keelhaul_model::note::{HISTORY_KEY, History, Witness, WitnessList};
 use keelhaul_mux::Connection;
-use parking_lot::Mutex;
 use prost::Message as _;
-use tokio::sync::{Notify, oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use super::docket::Outcome;
 use super::{Event, Run};
 use crate::engine::{Database, Engine, Tier};
 use crate::member::{Heard, Step};
@@ -32,38 +32,20 @@ const LONGEST: Duration = Duration::from_secs(1);
 /// Connections to the witnesses are kept for this long after a trial, for the next.
 const LINGER: Duration = Duration::from_secs(10);
 
-/// One trial answers all who had asked when it began.
-#[derive(Default)]
-pub(super) struct Trials {
-    wanted: Notify,
-    last: watch::Sender<Option<Outcome>>,
-    /// For a shard that has no witnesses yet: those that it is to have.
-    intended: Mutex<Option<WitnessList>>,
-}
-
-#[derive(Clone, Copy)]
-struct Outcome {
-    /// When it could have begun, if it was wanted by then.
-    due: Instant,
-    began: Instant,
-    ended: Instant,
-    has_passed: bool,
-}
-
 /// The dial of each witness, by its address, and when that began.
 type Dials = HashMap<String, (Instant, Shared<BoxFuture<'static, Option<Connection>>>)>;
 
 impl<E: Engine> Run<E> {
     /// Says for how long the trial has waited for a thread.
     pub(super) async fn stand_trial(&self, trial: Trial) -> Result<Duration, Fault> {
-        let (asked, mut last) = (Instant::now(), self.trials.last.subscribe());
+        let (asked, mut last) = (Instant::now(), self.docket.last.subscribe());
         if let Some(complaint) = trial.complaint {
             self.tell(Event::Complaint(complaint)).await;
         }
         if trial.intended.is_some() {
-            *self.trials.intended.lock() = trial.intended;
+            *self.docket.intended.lock() = trial.intended;
         }
-        self.trials.wanted.notify_one();
+        self.docket.wanted.notify_one();
         let next = last.wait_for(|it| it.is_some_and(|it| it.began >= asked));
         match timeout(2 * LONGEST, next).await.ok().and_then(|it| *it.ok()?) {
             Some(Outcome { due, began, ended, has_passed: true }) => {
@@ -78,7 +60,7 @@ impl<E: Engine> Run<E> {
         loop {
             tokio::select! {
                 biased;
-                () = self.trials.wanted.notified() => {}
+                () = self.docket.wanted.notified() => {}
                 () = sleep(LINGER), if !dials.is_empty() => {
                     dials.clear();
                     continue;
@@ -93,7 +75,7 @@ impl<E: Engine> Run<E> {
             let is_fit = self.status.read().is_fit;
             let has_passed = is_fit && timeout(LONGEST, trial).await == Ok(true);
             let ended = Instant::now();
-            self.trials.last.send_replace(Some(Outcome { due, began, ended, has_passed }));
+            self.docket.last.send_replace(Some(Outcome { due, began, ended, has_passed }));
             due = ended.max(began + SPACING);
             sleep_until(due).await;
         }
@@ -151,7 +133,7 @@ impl<E: Engine> Run<E> {
         let stored = self.look_up(Tier::Memory, (Instant::now() + LONGEST).into_std(), read).await;
         let history =
             History::decode(stored.ok().flatten().unwrap_or_default()).unwrap_or_default();
-        let present = history.witnesses.or_else(|| self.trials.intended.lock().clone());
+        let present = history.witnesses.or_else(|| self.docket.intended.lock().clone());
         let lists = history.former_witnesses.into_iter().chain(present);
         lists.filter(|_| history.stop.is_none()).collect()
     }

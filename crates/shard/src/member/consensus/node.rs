@@ -204,7 +204,7 @@ impl<L: LogReader> Raft<L> {
         let committed = ready.take_committed_entries();
         self.node.advance_append_async(ready);
 
-        let committed = self.to_apply(committed);
+        let committed = self.due_entries(committed);
         let applied = self.applied;
         for message in at_once {
             let (to, message) = self.outgoing(message, applied);
@@ -221,7 +221,7 @@ impl<L: LogReader> Raft<L> {
 
     /// A leader applies what any majority has, though its own disk may lack that. If it then crashes with its
     /// store ahead of its log, it starts as a member does that has copied a store.
-    fn to_apply(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
+    fn due_entries(&mut self, mut entries: Vec<Entry>) -> Vec<Entry> {
         entries.last().inspect(|last| self.node.advance_apply_to(last.index));
         entries.retain(|entry| entry.index > self.applied);
         if entries.is_empty() && self.is_ahead_of_its_disk() {
