@@ -1,7 +1,7 @@
 """Faults that each need a cluster of their own, most of them because they lose saved writes on purpose.
 
-An override pardons nothing. Until `keelhaul recover` has been run, no saved put may be denied. That gives up
-only the writes which were on the lost disks alone, and what was put into a bucket that is lost with them.
+An override pardons nothing. Until `keelhaul recover` has been run, no saved put may be denied, and that
+must bring them all back from the archive. If its plan tells of a loss, the rest must still be there.
 """
 
 import asyncio
@@ -277,6 +277,7 @@ def settle(nemesis, writers, may_lose_a_range=False):
     if not is_told or has_gone_back(farm):
         writers.recovering = now()
         said = recover(nemesis).said
+        nemesis.claim([491], NO_LOSS in said, f"the archive lacks writes: {said}")
         until(lambda: run(farm, "mb", f"kh://{LOST}") or run(farm, "ls", f"kh://{LOST}"), 30)
         writers.remade = now()
         resume_collection(nemesis)

@@ -109,6 +109,32 @@ def recover_in_the_middle_of_a_move(nemesis: Any) -> None:
         collect_and_cut_the_power(nemesis)
 
 
+@apart(135, 136, 491, 492)
+def destroy_the_catalog(nemesis: Any) -> None:
+    """Three storage nodes first go back to old copies, in turn. One more is emptied with the members."""
+    farm = nemesis.farm
+    with Registers(nemesis) as load:
+        nemesis.struck += (old := nemesis.random.sample(farm.all("storage"), 3))
+        for node in old:
+            node.snapshot()
+        shell(*farm.command("admin", "revoke", stolen := mint(farm, "--subject=thief")))
+        load.claim_service(90, "after the copies")
+        for node in old:
+            node.kill()
+            node.put_snapshot_back()
+            nemesis.heal()
+        farm.power_cut(lost := [*farm.all("catalog"), nemesis.pick("storage")])
+        for node in lost:
+            node.wipe()
+        start_all(nemesis, but=[])
+        said = recover(nemesis).said
+        nemesis.claim([136, 491, 492], NO_LOSS in said, f"the archive lacks writes: {said}")
+        load.claim_service(491, "after the recovery")
+        is_in = is_let_in(nemesis, farm.all("gateway")[0], stolen)
+        nemesis.claim([125, 491], not is_in, "a recovery has undone a revocation")
+        collect_and_cut_the_power(nemesis)
+
+
 def reinstall(nodes: list[Any]) -> None:
     for node in nodes:
         node.kill()
