@@ -46,7 +46,6 @@ pub fn message(input: &[u8]) {
         reread::<object::MultipartCreated>,
         reread::<object::MultipartPage>,
         reread::<object::PartPage>,
-        reread::<chunk::LinkHello>,
         reread::<chunk::Request>,
         reread::<chunk::NodeStatus>,
         reread::<chunk::InventoryPage>,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use keelhaul_coding::stripe_blocks;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::ClusterMap;
@@ -166,15 +167,16 @@ impl StorageClient {
         self.shared.linker.link_limit.raise_to(links);
     }
 
-    /// Opens a stream to the storage node with this id.
-    pub async fn open(
-        &self,
-        node: NodeId,
-        priority: Priority,
-        open: Open,
-    ) -> Result<ClientStream, Error> {
+    /// Opens a stream to the storage node with this id. It is served as bulk.
+    pub async fn open(&self, node: NodeId, open: Open) -> Result<ClientStream, Error> {
         let node = self.topology().node(node)?;
-        timeout(REQUEST_TIMEOUT, node.open(priority, open)).await.map_err(|_| node.timed_out())?
+        timeout(REQUEST_TIMEOUT, node.open(open)).await.map_err(|_| node.timed_out())?
+    }
+
+    /// Sends that node a small request, which no bulk delays, and gives its answer.
+    pub async fn call(&self, node: NodeId, operation: Operation) -> Result<Bytes, Error> {
+        let scope = self.scope.clone().with_priority(Priority::Small);
+        self.topology().node(node)?.call(&scope, operation, Vec::new()).await
     }
 
     /// How long the node with this id has lately taken over a read, and over a seal. Appends
@@ -202,7 +204,7 @@ impl StorageClient {
     pub async fn has_moved_on(&self, node: NodeId) -> bool {
         let Ok(node) = self.topology().node(node) else { return false };
         let answer = node.call(&self.scope, Operation::Echo(Vec::new()), Vec::new());
-        node.open_small_link().is_none()
+        node.line.open_connection().is_none()
             && answer
                 .await
                 .is_err_and(|it| keelhaul_mux::tls::Dialect::shows_later_generation(&it.reason))

@@ -7,13 +7,11 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
 
-use bytes::Bytes;
-use futures::FutureExt;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Chunk, ChunkId, ReadLatest};
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::{BLOCK_SIZE, GroupId, NameHash, Priority, RetryBudget};
-use keelhaul_mux::{Account, Block, ClientStream, Credit, Lease, Open};
+use keelhaul_mux::{Account, Answer, Asked, Block, Lease};
 use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
@@ -82,7 +80,7 @@ pub struct Guess {
 pub(crate) struct EarlyRead {
     group: GroupId,
     node: Arc<Node>,
-    stream: ClientStream,
+    asked: Asked,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -110,11 +108,13 @@ impl StorageClient {
         }
         let lease = account.try_lease(BLOCKS).filter(|lease| lease.pages() == BLOCKS)?;
         let read = Operation::ReadLatest(ReadLatest { name: name.0, group });
-        let open = Open::new(self.scope.for_step().request(read));
-        let open = Open { end: Some(Bytes::new()), credit: Credit::Exactly(lease), ..open };
-        let stream = node.open_small_link()?.open(open).now_or_never()?.ok()?;
+        let asked = node.line.open_connection()?.call(
+            self.scope.for_step().request(read),
+            Vec::new(),
+            Some(lease),
+        );
         self.shared.metrics.guesses.inc();
-        Some(EarlyRead { group, node, stream, _permit })
+        Some(EarlyRead { group, node, asked, _permit })
     }
 }
 
@@ -126,19 +126,20 @@ impl EarlyRead {
         wanted: Wanted<'_>,
         lease: &mut Lease,
     ) -> Option<Vec<Block>> {
-        let (Self { node, stream, .. }, hedging) = (&*self, storage.hedging(Priority::Small));
-        if (wanted.chunk.group, wanted.first_block) != (self.group, 0) {
+        let (Self { group, node, asked, _permit }, hedging) =
+            (*self, storage.hedging(Priority::Small));
+        if (wanted.chunk.group, wanted.first_block) != (group, 0) {
             return None;
         }
         let _watched = (wanted.scope.waits.call(node.id), Timer::start(&node.reads));
         let limit = wanted.scope.context.step_deadline(hedging.delay());
-        let Ok(answer) = timeout_at(limit, stream.answer()).await else {
+        let Ok(answer) = timeout_at(limit, asked).await else {
             node.reads.was_late(Instant::now());
             return None;
         };
-        ChunkId::decode(answer.ok()?).ok().filter(|id| wanted.chunk.id == Some(*id))?;
-        let mut blocks = Vec::new();
-        stream.recv_many(&mut blocks, lease.pages() as usize).await.ok()?;
+        let Answer { bytes, mut blocks } = answer.ok()?;
+        ChunkId::decode(bytes).ok().filter(|id| wanted.chunk.id == Some(*id))?;
+        blocks.truncate(lease.pages() as usize);
         if blocks.is_empty() || !wanted.matches(blocks.iter().map(|it| (&**it, it.checksum()))) {
             return None;
         }

@@ -6,6 +6,7 @@
 //! every request is a bounded append or read that runs to its end by itself.
 
 mod cache;
+mod channel;
 mod chunk;
 mod client;
 mod coded;

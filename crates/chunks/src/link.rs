@@ -1,4 +1,4 @@
-//! A connection to a storage node that is dialled when needed, redialled when lost, and closed
+//! A connection or a line to a storage node that is dialled when needed, redialled when lost, and closed
 //! when idle. It rests, or closes, when another needs its memory.
 
 use std::sync::Arc;
@@ -6,14 +6,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelhaul_model::chunk::LinkHello;
 use keelhaul_model::limits::MAX_LINK_STREAMS;
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::{Code, Connection, Dialer};
-use prost::Message;
+use keelhaul_mux::{Code, Dialer};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
+use crate::channel::Channel;
 use crate::link_limit::LinkLimit;
 use crate::timers::{DEAD_AFTER, POLL, RECHECK, SUSPECT_AFTER};
 
@@ -35,12 +34,11 @@ pub(crate) struct Linker {
     pub(crate) close_after: Duration,
 }
 
-pub(crate) struct Link {
+pub(crate) struct Link<C> {
     linker: Arc<Linker>,
-    is_bulk: bool,
     name: String,
     address: String,
-    state: watch::Sender<State>,
+    state: watch::Sender<State<C>>,
     /// A request found no usable connection.
     needed: Notify,
     /// A request has come since the last check.
@@ -51,21 +49,20 @@ pub(crate) struct Link {
     down: AtomicBool,
 }
 
-enum State {
+enum State<C> {
     /// No task looks after the link.
     Idle,
     Dialling,
-    Open(Connection),
+    Open(C),
     /// It is open, but has no memory to work with.
     Resting,
     Failed(Error),
 }
 
-impl Link {
-    pub(crate) fn new(linker: Arc<Linker>, is_bulk: bool, name: &str, address: &str) -> Arc<Self> {
+impl<C: Channel> Link<C> {
+    pub(crate) fn new(linker: Arc<Linker>, name: &str, address: &str) -> Arc<Self> {
         Arc::new(Self {
             linker,
-            is_bulk,
             name: name.to_owned(),
             address: address.to_owned(),
             state: watch::Sender::new(State::Idle),
@@ -85,7 +82,7 @@ impl Link {
     }
 
     /// The open connection, or the result of the next dial.
-    pub(crate) async fn connection(self: &Arc<Self>) -> Result<Connection, Error> {
+    pub(crate) async fn connection(self: &Arc<Self>) -> Result<C, Error> {
         match self.open_connection() {
             Some(connection) => Ok(connection),
             None => Box::pin(self.await_dial()).await,
@@ -93,7 +90,7 @@ impl Link {
     }
 
     /// The same, for a request that is not worth a dial.
-    pub(crate) fn open_connection(&self) -> Option<Connection> {
+    pub(crate) fn open_connection(&self) -> Option<C> {
         self.used.store(true, Relaxed);
         if self.dozing.load(Relaxed) {
             self.needed.notify_one();
@@ -104,7 +101,7 @@ impl Link {
         }
     }
 
-    async fn await_dial(self: &Arc<Self>) -> Result<Connection, Error> {
+    async fn await_dial(self: &Arc<Self>) -> Result<C, Error> {
         let mut state = self.state.subscribe();
         let mut waited = false;
         loop {
@@ -161,7 +158,7 @@ impl Link {
         self.state.send_replace(State::Idle);
     }
 
-    async fn is_needed_again(&self, resting: &Connection) -> bool {
+    async fn is_needed_again(&self, resting: &C) -> bool {
         tokio::select! {
             biased;
             _ = resting.closed() => false,
@@ -170,13 +167,13 @@ impl Link {
         }
     }
 
-    async fn wake(&self, connection: Connection) -> Connection {
-        self.linker.dialer.wake(&connection).await;
+    async fn wake(&self, connection: C) -> C {
+        connection.wake(&self.linker.dialer).await;
         self.state.send_replace(State::Open(connection.clone()));
         connection
     }
 
-    async fn dial(&self) -> Option<Connection> {
+    async fn dial(&self) -> Option<C> {
         match self.until_admitted().await {
             Ok(connection) => {
                 self.set_down(None);
@@ -194,35 +191,34 @@ impl Link {
 
     /// A node that is full of requests has no room for a link until some have ended. It is not down, so
     /// it gets as long as a slow handshake would.
-    async fn until_admitted(&self) -> Result<Connection, keelhaul_mux::Error> {
+    async fn until_admitted(&self) -> Result<C, keelhaul_mux::Error> {
         let server_name = format!("{}.storage.keelhaul", self.name);
         let deadline = Instant::now() + DEAD_AFTER;
         loop {
-            let hello = LinkHello { bulk: self.is_bulk }.encode_to_vec().into();
-            match self.linker.dialer.dial(&self.address, &server_name, hello).await {
+            match C::dial(&self.linker.dialer, &self.address, &server_name).await {
                 Err(keelhaul_mux::Error::Closed { code: Code::BUSY, .. })
                     if Instant::now() < deadline =>
                 {
                     sleep(POLL).await
                 }
-                dialled => return Ok(dialled?.0),
+                dialled => return dialled,
             }
         }
     }
 
     /// Returns when `connection` can take no more requests, or is no longer wanted. Says whether it
     /// is making room for another link.
-    async fn watch(&self, connection: &Connection, last_used: &mut Instant) -> bool {
+    async fn watch(&self, connection: &C, last_used: &mut Instant) -> bool {
         let mut makes_room = false;
         while !makes_room && connection.is_usable() && !self.is_idle(last_used) {
             self.set_down((connection.silence() > SUSPECT_AFTER).then_some("no answer to a ping"));
-            let is_quiet = connection.open_streams() == 0 && connection.silence().is_zero();
+            let is_quiet = connection.open_requests() == 0 && connection.silence().is_zero();
             let dozes = is_quiet && last_used.elapsed() >= SUSPECT_AFTER / 2;
             self.dozing.store(dozes, Relaxed);
             let pause = if dozes && !self.used.load(Relaxed) { RECHECK } else { SUSPECT_AFTER / 2 };
             tokio::select! {
                 _ = connection.closed() => break,
-                () = self.linker.link_limit.wanted(), if is_quiet => match connection.open_streams() {
+                () = self.linker.link_limit.wanted(), if is_quiet => match connection.open_requests() {
                     0 => makes_room = true,
                     _ => self.linker.link_limit.want(),
                 },

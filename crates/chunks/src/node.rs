@@ -10,8 +10,10 @@ use bytes::Bytes;
 use keelhaul_model::chunk::Appended;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
-use keelhaul_model::{Error, ErrorKind, NodeId, Priority};
-use keelhaul_mux::{Block, ClientStream, Cooldown, Credit, Health, Latency, Open};
+use keelhaul_model::{Error, ErrorKind, NodeId};
+use keelhaul_mux::{
+    Answer, Block, ClientStream, Connection, Cooldown, Credit, Health, Latency, Lease, Line, Open,
+};
 use keelhaul_queue::{FairQueue, Permit};
 use parking_lot::Mutex;
 use prost::Message;
@@ -70,10 +72,9 @@ pub(crate) struct Node {
     pub(crate) reported_stalled: AtomicBool,
     /// By its latest answer, its table of open chunks is short of room.
     is_crowded: AtomicBool,
-    /// Small operations have a link to themselves, so they never wait behind bulk for a stream
-    /// slot, for credit, or in either end's socket buffer.
-    small_link: Arc<Link>,
-    bulk_link: Arc<Link>,
+    /// Small requests have a socket to themselves, so they never wait behind bulk in either end's buffers.
+    pub(crate) line: Arc<Link<Line>>,
+    bulk_link: Arc<Link<Connection>>,
     writes_in_flight: AtomicU32,
     /// A bulk read waits here before it takes memory, and only for the node that it will ask first.
     /// A small read waits in each attempt, and can thus be hedged meanwhile.
@@ -100,7 +101,6 @@ struct BulkWrites {
 
 impl Node {
     pub(crate) fn new(entry: &StorageNode, linker: &Arc<Linker>) -> Self {
-        let link = |is_bulk| Link::new(linker.clone(), is_bulk, &entry.name, &entry.address);
         Self {
             id: entry.id,
             name: entry.name.clone(),
@@ -112,8 +112,8 @@ impl Node {
             reported_down: AtomicBool::new(false),
             reported_stalled: AtomicBool::new(false),
             is_crowded: AtomicBool::new(false),
-            small_link: link(false),
-            bulk_link: link(true),
+            line: Link::new(linker.clone(), &entry.name, &entry.address),
+            bulk_link: Link::new(linker.clone(), &entry.name, &entry.address),
             writes_in_flight: AtomicU32::new(0),
             read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
             write_queue: FairQueue::new([WRITE_PERMITS; 2]),
@@ -173,13 +173,16 @@ impl Node {
 
     /// Whether its links work. `None` if it has none to go by.
     pub(crate) fn is_reachable(&self) -> Option<bool> {
-        let links = [&self.small_link, &self.bulk_link];
-        let is_down = links.iter().any(|link| link.is_down());
-        (is_down || links.iter().any(|link| link.is_open())).then_some(!is_down)
+        let is_down = self.is_down();
+        (is_down || self.line.is_open() || self.bulk_link.is_open()).then_some(!is_down)
+    }
+
+    fn is_down(&self) -> bool {
+        self.line.is_down() || self.bulk_link.is_down()
     }
 
     fn preference(&self, health: &Health, now: Instant) -> Preference {
-        if self.small_link.is_down() || self.bulk_link.is_down() {
+        if self.is_down() {
             Preference::Down
         } else if self.reported_down.load(Relaxed) || health.is_ejected(now) {
             Preference::Ejected
@@ -188,14 +191,9 @@ impl Node {
         }
     }
 
-    pub(crate) async fn open(&self, priority: Priority, open: Open) -> Result<ClientStream, Error> {
-        let link = if priority.is_small() { &self.small_link } else { &self.bulk_link };
-        let connection = link.connection().await?;
+    pub(crate) async fn open(&self, open: Open) -> Result<ClientStream, Error> {
+        let connection = self.bulk_link.connection().await?;
         connection.open(open).await.map_err(|error| self.error(error))
-    }
-
-    pub(crate) fn open_small_link(&self) -> Option<keelhaul_mux::Connection> {
-        self.small_link.open_connection()
     }
 
     /// Sends a request with its whole body, and waits for the answer. Each block is let go as
@@ -206,10 +204,42 @@ impl Node {
         operation: Operation,
         body: Vec<Block>,
     ) -> Result<Bytes, Error> {
-        let request = scope.request(operation);
-        let open = Open { request, body, end: Some(Bytes::new()), credit: Credit::None };
-        let stream = self.open(scope.context.priority, open).await?;
-        stream.answer().await.map_err(|error| self.error(error))
+        Ok(self.exchange(scope, scope.request(operation), body, None).await?.bytes)
+    }
+
+    /// The node may send a block for each of `pages` at once, so it never waits for our client.
+    pub(crate) async fn read(
+        &self,
+        scope: &RequestScope,
+        operation: Operation,
+        pages: Lease,
+    ) -> Result<Answer, Error> {
+        self.exchange(scope, scope.request(operation), Vec::new(), Some(pages)).await
+    }
+
+    async fn exchange(
+        &self,
+        scope: &RequestScope,
+        request: Bytes,
+        body: Vec<Block>,
+        pages: Option<Lease>,
+    ) -> Result<Answer, Error> {
+        if scope.context.priority.is_small() {
+            let asked = self.line.connection().await?.call(request, body, pages);
+            return asked.await.map_err(|error| self.error(error));
+        }
+        let most = pages.as_ref().map_or(0, Lease::pages) as usize;
+        let credit = pages.map_or(Credit::None, Credit::Exactly);
+        Box::pin(async {
+            let stream = self.open(Open { request, body, end: Some(Bytes::new()), credit }).await?;
+            let bytes = stream.answer().await.map_err(|error| self.error(error))?;
+            let mut blocks = Vec::with_capacity(most);
+            if most > 0 {
+                stream.recv_many(&mut blocks, most).await.map_err(|error| self.error(error))?;
+            }
+            Ok(Answer { bytes, blocks })
+        })
+        .await
     }
 
     /// Sends a seal that has no blocks.
@@ -281,7 +311,7 @@ impl Node {
         Ok(())
     }
 
-    /// Says what went wrong on a stream to this node, and names the node.
+    /// Says what went wrong with a request to this node, and names the node.
     pub(crate) fn error(&self, error: keelhaul_mux::Error) -> Error {
         let error = match error {
             keelhaul_mux::Error::Closed { code, payload } => Error::decode(code, &payload),

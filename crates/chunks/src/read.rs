@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use keelhaul_coding::CodedChunk;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Chunk, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority};
-use keelhaul_mux::{Account, Block, Credit, Lease, Open, SmallUnordered};
+use keelhaul_mux::{Account, Answer, Block, Lease, SmallUnordered};
 use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -154,7 +153,6 @@ impl Wanted<'_> {
         (node, started.elapsed(), result)
     }
 
-    /// The node gets credit for the whole answer at once, so it never waits for our client.
     pub(crate) async fn read(self, node: &Node, lease: Lease) -> Result<Rows, Error> {
         let Self { chunk, first_block, scope } = self;
         let remaining = chunk.size.div_ceil(BLOCK_SIZE as u32).saturating_sub(first_block);
@@ -176,15 +174,7 @@ impl Wanted<'_> {
             Priority::Small => Some(node.read_queue.acquire(&scope.context, 1).await),
             _ => None,
         };
-        let open = Open {
-            end: Some(Bytes::new()),
-            credit: Credit::Exactly(lease),
-            ..Open::new(step.request(Operation::Read(read)))
-        };
-        let stream = node.open(priority, open).await?;
-        stream.answer().await.map_err(|error| node.error(error))?;
-        let mut blocks = Vec::with_capacity(count as usize);
-        stream.recv_many(&mut blocks, count as usize).await.map_err(|error| node.error(error))?;
+        let Answer { bytes, blocks } = node.read(&step, Operation::Read(read), lease).await?;
         let contents = blocks.iter().map(|block| (&**block, block.checksum()));
         if blocks.len() != count as usize || !self.matches(contents) {
             tracing::warn!(node = node.name, ?chunk, first_block, "a replica sent bad blocks");
@@ -193,12 +183,6 @@ impl Wanted<'_> {
                 format!("{} sent bad blocks", node.name),
             ));
         }
-        let mut sums = Vec::new();
-        if chunk.column_id().is_coded()
-            && let Ok(Some(head)) = stream.head().await
-        {
-            sums = RowSums::decode(head).unwrap_or_default().sums;
-        }
-        Ok(Rows { blocks, sums })
+        Ok(Rows { blocks, sums: RowSums::decode(bytes).unwrap_or_default().sums })
     }
 }

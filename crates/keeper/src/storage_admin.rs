@@ -16,7 +16,7 @@ use keelhaul_model::chunk::{
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
 use keelhaul_model::note::{ArchiveRequest, Shelf, archive_request};
-use keelhaul_model::{Epoch, Error, ErrorKind, GroupId, NodeId, Priority, digest_changes};
+use keelhaul_model::{Epoch, Error, ErrorKind, GroupId, NodeId, digest_changes};
 use keelhaul_mux::{Account, Credit, Open};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
@@ -209,8 +209,9 @@ impl StorageAdmin {
         sent: &[u8],
     ) -> Result<Vec<u8>, Error> {
         // Whether a node is up is judged by its status, so nothing may delay that.
-        let is_status = matches!(operation, Operation::Status(_) | Operation::TryLinks(_));
-        let priority = if is_status { Priority::Small } else { Priority::Background };
+        if matches!(operation, Operation::Status(_) | Operation::TryLinks(_)) {
+            return Ok(self.client.call(node, operation).await?.into());
+        }
         let request = Request {
             id: rand::random(),
             tenant: 0,
@@ -221,7 +222,7 @@ impl StorageAdmin {
         let request = Bytes::from(request.encode_to_vec());
         let end = sent.is_empty().then(Bytes::new);
         let open = Open { end, credit: Credit::Window, ..Open::new(request) };
-        let stream = self.client.open(node, priority, open).await?;
+        let stream = self.client.open(node, open).await?;
         if !sent.is_empty() {
             document::send(&stream, sent).await.map_err(stream_error)?;
             stream.end(Bytes::new());

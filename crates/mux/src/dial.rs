@@ -63,6 +63,23 @@ impl Dialer {
     where
         F: Future<Output = Result<(Carrier, Content<Buffer>), Loss>>,
     {
+        let (charge, carrier, welcome) = self.handshake(exchange).await?;
+        let signals = Arc::new(Signals::new());
+        let shared = Shared::client(&self.budget, &self.config, signals.clone());
+        let charge = Arc::new(Mutex::new(charge));
+        let link = Arc::downgrade(&charge);
+        task::spawn(Driver::new(shared.clone(), carrier, charge).run(drop));
+        Ok((Connection(Arc::new(Handle { shared, signals, link })), welcome))
+    }
+
+    /// Also gives the link's memory, and the server's welcome.
+    pub(crate) async fn handshake<F>(
+        &self,
+        exchange: impl FnOnce() -> F,
+    ) -> Result<(OpenLink, Carrier, Bytes), Error>
+    where
+        F: Future<Output = Result<(Carrier, Content<Buffer>), Loss>>,
+    {
         // Boxed, because a TLS handshake is large and callers keep this future for each stream.
         let handshake = Box::pin(async {
             let charge = self.budget.open_link().await;
@@ -73,14 +90,7 @@ impl Dialer {
         let (charge, carrier, reply) =
             result.unwrap_or(Err(Loss::Silent)).map_err(Error::Unsent)?;
         match reply {
-            Content::Welcome(welcome) => {
-                let signals = Arc::new(Signals::new());
-                let shared = Shared::client(&self.budget, &self.config, signals.clone());
-                let charge = Arc::new(Mutex::new(charge));
-                let link = Arc::downgrade(&charge);
-                task::spawn(Driver::new(shared.clone(), carrier, charge).run(drop));
-                Ok((Connection(Arc::new(Handle { shared, signals, link })), welcome))
-            }
+            Content::Welcome(welcome) => Ok((charge, carrier, welcome)),
             Content::GoAway { code, payload, .. } => Err(Error::Closed { code, payload }),
             _ => Err(Error::Unsent(Violation::UnexpectedFrame.into())),
         }
@@ -94,7 +104,7 @@ impl Dialer {
         }
     }
 
-    async fn exchange_hello(
+    pub(crate) async fn exchange_hello(
         &self,
         address: &str,
         server_name: &str,

@@ -3,7 +3,7 @@
 //! A [`Dialer`] makes a [`Connection`], on which requests are opened; a [`Server`] hands each
 //! request to a [`Service`]. One end then holds a [`ClientStream`] and the other a
 //! [`ServerStream`]. Each is a [`Stream`], which moves [`Block`]s and is also an ordinary async reader
-//! and writer. Dropping it cancels the request.
+//! and writer. Dropping it cancels the request. Between servers, a small request is a plain [`Call`] on a [`Line`].
 //!
 //! Every block lives in a page of the process's [`Budget`], and every unit of credit that a peer
 //! holds has a page set aside for it. So the task that reads a socket never waits for a stream,
@@ -22,6 +22,7 @@ mod driver;
 mod error;
 mod foreign;
 mod health;
+mod line;
 mod listen;
 mod local;
 mod open;
@@ -44,6 +45,9 @@ pub use error::{Error, Loss};
 pub use health::{Cooldown, Health, Latency};
 pub use keelhaul_tls as tls;
 pub use keelhaul_wire::{BLOCK_SIZE, Balance, Code, MAX_MESSAGE, MAX_NOTE, Outcome, Violation};
+#[cfg(fuzzing)]
+pub use line::fuzz as fuzz_line;
+pub use line::{Answer, Asked, Call, Line, MAX_CALL_BLOCKS, MAX_CALL_BYTES};
 pub use listen::{Admitted, Hello, Server, Service};
 pub use local::{LocalAddress, LocalListener};
 pub use open::{Credit, Open};

@@ -20,11 +20,12 @@ use crate::carrier::Carrier;
 use crate::config::PEER_GRACE;
 use crate::driver::Driver;
 use crate::foreign::Refusals;
+use crate::line::{GREETING, Served};
 use crate::local::{self, Knock, LocalListener};
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::{Arrival, Shared};
 use crate::task::{self, Task};
-use crate::{Config, Incoming, Loss, Probe, ServerStream, accept};
+use crate::{Call, Config, Incoming, Loss, Probe, ServerStream, accept};
 
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
 const HANDSHAKE_BYTES: u64 = 80 * 1024;
@@ -52,6 +53,16 @@ pub trait Service: Send + Sync + 'static {
         request: Bytes,
         stream: ServerStream,
     ) -> impl Future<Output = ()> + Send + 'static;
+
+    /// Serves one call on a [`Line`](crate::Line), in a task of its own.
+    fn serve_call(
+        self: Arc<Self>,
+        _session: Arc<Self::Session>,
+        _request: Bytes,
+        _call: Call,
+    ) -> impl Future<Output = ()> + Send + 'static {
+        async {}
+    }
 
     /// A request crossed its connection's GOAWAY, and has been answered with [`Code::DRAINING`] (T-56).
     fn refused(self: &Arc<Self>, _session: &Arc<Self::Session>, _request: Bytes) {}
@@ -87,6 +98,8 @@ pub trait Service: Send + Sync + 'static {
 pub struct Hello {
     /// The payload of HELLO.
     pub payload: Bytes,
+    /// It has dialled a [`Line`](crate::Line). Only a peer with a certificate can.
+    pub is_line: bool,
     /// What its TLS hello and the server's have agreed on.
     pub protocol: Vec<u8>,
     /// Where it is.
@@ -120,6 +133,7 @@ pub struct Server {
 /// A connection that has been welcomed.
 struct Accepted<S> {
     carrier: Carrier,
+    is_line: bool,
     budget: Budget,
     charge: Charge,
     admitted: Admitted<S>,
@@ -189,12 +203,23 @@ impl Server {
     /// The whole handshake of a peer in this process, which is judged like any other.
     fn answer<S: Service>(&self, knock: Knock, service: &S) -> Option<Accepted<S::Session>> {
         let Knock { hello: payload, pipe, reply } = knock;
-        let hello =
-            Hello { payload, protocol: ALPN.to_vec(), address: local::PEER, certificate: None };
+        let hello = Hello {
+            payload,
+            is_line: false,
+            protocol: ALPN.to_vec(),
+            address: local::PEER,
+            certificate: None,
+        };
         match service.admit(&hello).and_then(|admitted| self.charge(service, admitted)) {
             Ok((admitted, (budget, charge))) => {
                 reply.send(Content::Welcome(admitted.welcome.clone())).ok()?;
-                Some(Accepted { carrier: Carrier::Local(pipe), budget, charge, admitted })
+                Some(Accepted {
+                    carrier: Carrier::Local(pipe),
+                    is_line: false,
+                    budget,
+                    charge,
+                    admitted,
+                })
             }
             Err((code, payload)) => {
                 let _ = reply.send(Content::GoAway { last: StreamId::CONNECTION, code, payload });
@@ -244,12 +269,15 @@ impl Server {
             self.budget.wait_for(Purpose::Handshake, self.handshake_bytes()).await;
         let (mut socket, protocol, certificate) = Socket::accept(tcp, self.tls.clone()).await?;
 
+        let mut is_line = false;
         let verdict = match socket.read_one().await.map(|frame| frame.content) {
             Ok(Content::Hello(_)) if certificate.is_some() && protocol == ALPN => {
                 Err(refusals.refuse(&self.tls.alpn_protocols[0], address))
             }
             Ok(Content::Hello(payload)) => {
-                service.admit(&Hello { payload, protocol, address, certificate })
+                is_line = certificate.is_some() && payload.starts_with(GREETING);
+                let payload = payload.slice(if is_line { GREETING.len() } else { 0 }..);
+                service.admit(&Hello { payload, is_line, protocol, address, certificate })
             }
             Ok(_) => Err((Violation::UnexpectedFrame.code(), Bytes::new())),
             Err(Loss::Violation(violation)) => Err((violation.code(), Bytes::new())),
@@ -262,6 +290,7 @@ impl Server {
                 socket.write_one(Frame::connection(welcome)).await?;
                 Ok(Accepted {
                     carrier: Carrier::Socket(Box::new(socket)),
+                    is_line,
                     budget,
                     charge,
                     admitted,
@@ -283,6 +312,7 @@ struct Connections {
     drivers: FuturesUnordered<Task<()>>,
     /// Up to half are of connections that have ended.
     states: Vec<Weak<Shared>>,
+    lines: Vec<Served>,
 }
 
 impl Connections {
@@ -297,6 +327,22 @@ impl Connections {
         if elsewhere.is_some() {
             // If this fails, the connection works all the same, with one more wake-up a read.
             let _ = new.carrier.move_here();
+        }
+        match new.carrier {
+            Carrier::Socket(socket) if new.is_line => {
+                let (service, session) = (service.clone(), Arc::new(new.admitted.session));
+                let serve = move |(request, call)| {
+                    task::spawn(service.clone().serve_call(session.clone(), request, call))
+                };
+                let memory = (&new.budget, &*new.admitted.tenant, new.charge);
+                let (line, driver) = Served::new(*socket, memory, &server.config, serve);
+                if self.lines.len() >= 2 * self.drivers.len() {
+                    self.lines.retain(|line| !line.has_ended());
+                }
+                self.lines.push(line);
+                return self.drivers.push(task::spawn_on(Handle::current(), driver));
+            }
+            _ => {}
         }
         let reserved = S::reserved_slots(&new.admitted.session);
         // No other peer can fill a budget that is this one's own.
@@ -337,6 +383,7 @@ impl Connections {
         for shared in self.states.iter().filter_map(Weak::upgrade) {
             shared.with(|state| state.leave());
         }
+        self.lines.iter().for_each(Served::leave);
         let _ = timeout(limit, async { while self.reap().await.is_some() {} }).await;
     }
 }

@@ -70,7 +70,20 @@ pub fn run_woken(wake: impl FnOnce()) {
             ready.run();
         });
     });
-    left.into_iter().for_each(post);
+    post_together(left);
+}
+
+/// Calls `wake`, and gives the tasks that it woke to their runtimes together, so that their replies share writes.
+pub fn wake_together(wake: impl FnOnce()) {
+    post_together(Slice::default().during(wake));
+}
+
+fn post_together(mut tasks: VecDeque<Ready>) {
+    while let Some(runtime) = tasks.front().map(|ready| ready.metadata().clone()) {
+        let its_own;
+        (its_own, tasks) = tasks.into_iter().partition(|it| it.metadata().id() == runtime.id());
+        runtime.spawn(Batch(its_own).run());
+    }
 }
 
 /// The tasks that this thread is about to run.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::{Admitted, Code, Hello, Server, ServerStream, Service};
+use keelhaul_mux::{Admitted, Call, Code, Hello, Server, ServerStream, Service};
 use keelhaul_node::{Node, Peer, Role};
 
 use crate::disk::TimedDisk;
@@ -52,5 +52,10 @@ impl Service for Starting {
     async fn serve(self: Arc<Self>, _: Arc<()>, _: Bytes, stream: ServerStream) {
         let (code, payload) = self.refusal();
         stream.finish(code, payload);
+    }
+
+    async fn serve_call(self: Arc<Self>, _: Arc<()>, _: Bytes, call: Call) {
+        let (code, payload) = self.refusal();
+        call.finish(code, payload);
     }
 }

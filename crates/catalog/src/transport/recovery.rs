@@ -13,7 +13,7 @@ use keelhaul_model::note::archive::Frames;
 use keelhaul_model::note::{Author, KeptNote, Shelf, Volume};
 use keelhaul_mux::tls::Dialect;
 use keelhaul_mux::{
-    Admitted, Code, Connection, Credit, Dialer, Hello, Open, ServerStream, Service,
+    Admitted, Call, Code, Connection, Credit, Dialer, Hello, Open, ServerStream, Service,
 };
 use keelhaul_node::{Peer, Role};
 use prost::Message;
@@ -206,6 +206,20 @@ impl<S: Service> Service for Recoverable<S> {
         match caller {
             Caller::Node(session) => S::runtime(session),
             Caller::Recover(_) => None,
+        }
+    }
+
+    fn serve_call(
+        self: Arc<Self>,
+        caller: Arc<Self::Session>,
+        request: Bytes,
+        call: Call,
+    ) -> impl Future<Output = ()> + Send + 'static {
+        match (&self.own, &*caller) {
+            (Some(own), Caller::Node(session)) => {
+                Either::Left(own.clone().serve_call(session.clone(), request, call))
+            }
+            _ => Either::Right(async {}),
         }
     }
 

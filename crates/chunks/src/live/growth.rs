@@ -11,8 +11,7 @@ use bytes::Bytes;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{AwaitGrowth, Awaited, Chunk, Grown, Growth};
 use keelhaul_model::limits::MAX_AWAITED_CHUNKS;
-use keelhaul_model::{Error, ErrorKind, Priority};
-use keelhaul_mux::{Credit, Open};
+use keelhaul_model::{Error, ErrorKind};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::oneshot;
@@ -94,13 +93,12 @@ impl GrowthWaits {
 impl Batch {
     async fn ask(&mut self, node: &Node) -> Result<(), Error> {
         let wait = Operation::AwaitGrowth(AwaitGrowth { chunks: mem::take(&mut self.chunks) });
-        let request = Open::new(RequestScope::default().request(wait));
-        let open = Open { end: Some(Bytes::new()), credit: Credit::None, ..request };
-        let stream = node.open(Priority::Small, open).await?;
-        while let Ok(note) = stream.note().await {
+        let request = RequestScope::default().request(wait);
+        let mut asked = node.line.connection().await?.call(request, Vec::new(), None);
+        while let Some(note) = asked.note().await {
             self.tell(note);
         }
-        stream.answer().await.map(|answer| self.tell(answer)).map_err(|error| node.error(error))
+        asked.await.map(|answer| self.tell(answer.bytes)).map_err(|error| node.error(error))
     }
 
     fn tell(&mut self, growth: Bytes) {

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use keelhaul_model::checksum::BlockPosition;
@@ -12,7 +11,7 @@ use keelhaul_model::chunk::{Chunk, Read};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId};
-use keelhaul_mux::{Account, Block, Credit, Lease, Open};
+use keelhaul_mux::{Account, Block, Lease};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -141,12 +140,7 @@ async fn read_from(
         Read { id: chunk.id, column: chunk.column_id(), first_block, blocks: count, urgent: false };
     let _watched = scope.waits.call(node.id);
     let _permit = node.read_queue.acquire(&scope.context, 1).await;
-    let request = Open::new(scope.for_step().request(Operation::ReadOpen(read)));
-    let open = Open { end: Some(Bytes::new()), credit: Credit::Exactly(lease), ..request };
-    let stream = node.open(scope.context.priority, open).await?;
-    stream.answer().await.map_err(|error| node.error(error))?;
-    let mut blocks = Vec::new();
-    stream.recv_many(&mut blocks, count as usize).await.map_err(|error| node.error(error))?;
+    let blocks = node.read(&scope.for_step(), Operation::ReadOpen(read), lease).await?.blocks;
 
     let start = chunk.origin + u64::from(first_block) * BLOCK_BYTES;
     let mut next = BlockPosition { salt: chunk.salt, offset: start };

@@ -267,14 +267,10 @@ impl Cluster {
     /// Waits until every storage node has read the map of `epoch`.
     pub(crate) async fn await_storage_map(&self, epoch: Epoch) {
         let storage = self.storage().await;
-        let operation = Some(chunk::request::Operation::Status(chunk::Status::default()));
-        let request = chunk::Request { operation, ..Default::default() }.encode_to_vec();
         for node in (0..self.relays.len() as u32).map(NodeId) {
             let has_read = async || {
-                let (end, credit) = (Some(Default::default()), Credit::Window);
-                let open = Open { end, credit, ..Open::new(request.clone()) };
-                let stream = storage.open(node, Priority::Small, open).await.unwrap();
-                let status = keelhaul_node::document::receive(&stream, 1 << 20).await.unwrap();
+                let operation = chunk::request::Operation::Status(chunk::Status::default());
+                let status = storage.call(node, operation).await.unwrap();
                 chunk::NodeStatus::decode(&*status).unwrap().map_epoch >= epoch
             };
             eventually("a storage node reads the map", has_read).await;

@@ -1,14 +1,13 @@
 //! One wait at a storage node for the growth of many chunks.
 
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{AwaitGrowth, Awaited, Growth, Request};
+use keelhaul_model::chunk::{AwaitGrowth, Awaited, Growth};
 use keelhaul_model::limits::MAX_AWAITED_CHUNKS;
-use keelhaul_model::{ErrorKind, NodeId, Priority};
-use keelhaul_mux::{Credit, Open};
+use keelhaul_model::{ErrorKind, NodeId};
 use prost::Message;
 
 use crate::cluster::{Cluster, Plan};
-use crate::peer::{kind, random_bytes};
+use crate::peer::random_bytes;
 
 const SIZE: u32 = 100_000;
 
@@ -22,11 +21,11 @@ async fn l_d_one_wait_tells_of_each_chunk_however_many_have_grown() {
         let known = |at| if at < grown { 0 } else { SIZE };
         let awaited = |at| Awaited { id: chunk.id, column: chunk.column_id(), size: known(at) };
         let wait = Operation::AwaitGrowth(AwaitGrowth { chunks: (0..all).map(awaited).collect() });
-        let request = Request { operation: Some(wait), ..Request::default() }.encode_to_vec();
-        let open =
-            Open { end: Some(Default::default()), credit: Credit::None, ..Open::new(request) };
-        let stream = storage.open(node, Priority::Small, open).await.unwrap();
-        stream.answer().await.map(|it| Growth::decode(it).unwrap().chunks).map_err(kind)
+        storage
+            .call(node, wait)
+            .await
+            .map(|it| Growth::decode(it).unwrap().chunks)
+            .map_err(|it| it.kind)
     };
     // No note has room for the second.
     for grown in [2, MAX_AWAITED_CHUNKS - 1, MAX_AWAITED_CHUNKS] {

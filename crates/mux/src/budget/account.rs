@@ -122,11 +122,7 @@ impl Account {
                 }
                 return self.adopt(self.wait_for_first_page().await);
             }
-            poll_fn(|cx| match self.watch(held, cx.waker()) {
-                true => Poll::Pending,
-                false => Poll::Ready(()),
-            })
-            .await;
+            self.fewer_than(held).await;
         }
     }
 
@@ -139,6 +135,33 @@ impl Account {
             self.budget().note_refusal();
         }
         (pages > 0).then(|| self.count(pages))
+    }
+
+    /// Takes all of `pages` from this account's share of the surplus, or none.
+    pub(crate) fn try_lease_whole(&self, pages: u32) -> Option<Lease> {
+        let whole = |free| if self.share(free) >= pages.into() { pages } else { 0 };
+        (self.budget().take_surplus(self.0.class, whole) == pages).then(|| self.count(pages))
+    }
+
+    /// Like [`lease`](Self::lease), for all of `pages`.
+    pub(crate) async fn lease_whole(&self, pages: u32) -> Lease {
+        loop {
+            let held = self.held();
+            if let Some(lease) = self.try_lease_whole(pages) {
+                return lease;
+            }
+            self.budget().note_refusal();
+            if held == 0 {
+                self.for_progress(u64::from(pages) * PAGE_BYTES).await.into_pages();
+                return self.count(pages);
+            }
+            self.fewer_than(held).await;
+        }
+    }
+
+    async fn fewer_than(&self, held: u32) {
+        poll_fn(|cx| if self.watch(held, cx.waker()) { Poll::Pending } else { Poll::Ready(()) })
+            .await;
     }
 
     /// Takes `unit` pages, or a multiple up to `most`, for work that is of no use with fewer and

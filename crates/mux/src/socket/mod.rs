@@ -137,6 +137,11 @@ impl Socket {
         poll_fn(|cx| self.poll_flush(cx)).await
     }
 
+    /// For a line, once the hello has been answered.
+    pub(crate) fn into_parts(self) -> (TcpStream, Records) {
+        (self.tcp, self.records)
+    }
+
     /// Has the current runtime watch the socket, in place of the one that did.
     pub(crate) fn move_here(&mut self) -> io::Result<()> {
         self.tcp.move_here()

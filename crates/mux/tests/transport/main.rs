@@ -8,6 +8,7 @@ mod chaos;
 mod credit;
 mod handshake;
 mod isolation;
+mod lines;
 mod raw;
 mod scale;
 mod streams;

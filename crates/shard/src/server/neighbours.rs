@@ -6,11 +6,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_model::note::note_request::Step;
 use keelhaul_model::note::{Keep, NoteReply, NoteRequest};
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::ServerStream;
+use keelhaul_mux::{Call, Code};
+use prost::Message as _;
 use tokio::time::{Instant, sleep_until};
 
 use super::{Event, Run, blocking};
@@ -21,18 +21,18 @@ const SAVE_EVERY: Duration = Duration::from_millis(200);
 
 impl<E: Engine> Run<E> {
     /// It needs no leader, so shards that are each other's neighbours can all start together.
-    pub(super) async fn serve_neighbour(&self, opening: Bytes, stream: &ServerStream) {
-        let Ok(request) = protocol::receive::<NoteRequest>(opening, stream).await else { return };
+    pub(super) async fn serve_neighbour(&self, request: Bytes, call: Call) {
+        let Ok(request) = NoteRequest::decode(request) else { return };
         let reply = match request.step {
             Some(Step::Ask(author)) => Some(self.notes.ask(author)),
             Some(Step::Keep(keep)) => self.keep_note(keep).await.map(|()| NoteReply::default()),
             Some(Step::Echo(_)) | None => None,
         };
         match reply {
-            Some(reply) => protocol::respond(&reply, stream).await,
+            Some(reply) => call.finish(Code::OK, reply.encode_to_vec().into()),
             None => {
                 let (code, payload) = Error::from(ErrorKind::Unavailable).encode();
-                stream.finish(code, payload);
+                call.finish(code, payload);
             }
         }
     }

@@ -95,11 +95,44 @@ impl<E: Engine> Service for Run<E> {
     }
 
     async fn serve(self: Arc<Self>, session: Arc<Session>, opening: Bytes, stream: ServerStream) {
-        if matches!(session.caller, Caller::Neighbour) {
-            return Box::pin(self.serve_neighbour(opening, &stream)).await;
-        }
         let Ok(mut request) = protocol::receive::<Request>(opening, &stream).await else { return };
         let _room = self.make_room(&mut request);
+        match (&request.operation, &session.caller) {
+            (_, Caller::Neighbour) => {}
+            (Some(Operation::Link(())), Caller::Member(id, member, _)) => {
+                self.receive_messages(*id, member, stream).await;
+            }
+            (Some(Operation::CopyStore(at_least)), Caller::Member(..)) => {
+                self.send_store(*at_least, &stream).await;
+            }
+            (Some(Operation::Subscribe(())), Caller::Writer(_)) => {
+                // It joins first, since the driver dismisses subscribers after the leader changes.
+                let subscriber = self.subscribers.join();
+                if self.status.read().leader.is_some() {
+                    subscriber.serve(&stream).await;
+                }
+            }
+            _ => protocol::respond(&self.respond(request, &session).await, &stream).await,
+        }
+    }
+
+    async fn serve_call(
+        self: Arc<Self>,
+        session: Arc<Session>,
+        request: Bytes,
+        call: keelhaul_mux::Call,
+    ) {
+        if matches!(session.caller, Caller::Neighbour) {
+            return Box::pin(self.serve_neighbour(request, call)).await;
+        }
+        let Ok(mut request) = Request::decode(request) else { return };
+        let _room = self.make_room(&mut request);
+        call.finish(Code::OK, self.respond(request, &session).await.encode_to_vec().into());
+    }
+}
+
+impl<E: Engine> Run<E> {
+    async fn respond(&self, request: Request, session: &Session) -> Response {
         let result = match (&request.operation, &session.caller) {
             (None, _) => {
                 if let Some(term) = request.until_led_in.map(Term) {
@@ -108,20 +141,6 @@ impl<E: Engine> Service for Run<E> {
                     _ = Box::pin(tokio::time::timeout(longest, self.until_led_in(term))).await;
                 }
                 Ok(self.response(&self.status.read()))
-            }
-            (Some(Operation::Link(())), Caller::Member(id, member, _)) => {
-                return self.receive_messages(*id, member, stream).await;
-            }
-            (Some(Operation::CopyStore(at_least)), Caller::Member(..)) => {
-                return self.send_store(*at_least, &stream).await;
-            }
-            (Some(Operation::Subscribe(())), Caller::Writer(_)) => {
-                // It joins first, since the driver dismisses subscribers after the leader changes.
-                let subscriber = self.subscribers.join();
-                if self.status.read().leader.is_some() {
-                    subscriber.serve(&stream).await;
-                }
-                return;
             }
             (Some(Operation::Reach(list)), Caller::Member(..)) => {
                 let answers = self.reach(list).await;
@@ -136,7 +155,7 @@ impl<E: Engine> Service for Run<E> {
             }
             (Some(Operation::Read(read)), Caller::Reader) if is_for_anybody(&read.queries) => {
                 // A mark can stop the shard, and this role may change nothing.
-                self.carry_out(Request { shown: None, ..request }, &session).await
+                self.carry_out(Request { shown: None, ..request }, session).await
             }
             // It can do no more harm with this than with a note.
             (
@@ -144,14 +163,14 @@ impl<E: Engine> Service for Run<E> {
                 Caller::Reader,
             ) => {
                 let operation = Some(Operation::Order(Order { must_have, ..Order::default() }));
-                self.carry_out(Request { operation, ..request }, &session).await
+                self.carry_out(Request { operation, ..request }, session).await
             }
             (
                 Some(Operation::Read(_) | Operation::Execute(_) | Operation::Order(_)),
                 Caller::Writer(_) | Caller::Member(..),
             )
             | (Some(Operation::Order(_)), Caller::Operator) => {
-                self.carry_out(request, &session).await
+                self.carry_out(request, session).await
             }
             _ => Err(Fault::Unavailable("this node's role does not allow that request".into())),
         };
@@ -159,11 +178,9 @@ impl<E: Engine> Service for Run<E> {
             failure: Some(fault.into()),
             ..self.response(&self.status.read())
         };
-        protocol::respond(&result.unwrap_or_else(failed), &stream).await;
+        result.unwrap_or_else(failed)
     }
-}
 
-impl<E: Engine> Run<E> {
     /// Charges for the rows that a request may be answered with. If the budget is short, it asks for
     /// fewer instead of waiting, so a caller that does not read its answers holds up no other.
     fn make_room(&self, request: &mut Request) -> Option<Charge> {

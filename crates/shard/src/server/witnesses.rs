@@ -12,11 +12,10 @@ use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_model::ShardId;
-use keelhaul_model::chunk::LinkHello;
 use keelhaul_model::note::{
     Author, Mark, NoteReply, NoteRequest, Order, Standing, Witness, WitnessList, note_request,
 };
-use keelhaul_mux::{Connection, Credit, task};
+use keelhaul_mux::{Line, task};
 use keelhaul_node::Role;
 use prost::Message as _;
 use tokio::sync::{mpsc, oneshot};
@@ -54,19 +53,16 @@ impl Witnesses {
 }
 
 impl Server {
-    pub(super) async fn dial_witness(
-        &self,
-        node: &Witness,
-    ) -> Result<Connection, keelhaul_mux::Error> {
+    pub(super) async fn dial_witness(&self, node: &Witness) -> Result<Line, keelhaul_mux::Error> {
         let (name, hello) = match node.member_of.map(ShardId) {
-            None => (Role::Storage.node_dns_name(&node.name), LinkHello::default().encode_to_vec()),
+            None => (Role::Storage.node_dns_name(&node.name), Vec::new()),
             Some(shard) => {
                 let hello = protocol::Hello { shard, is_client: false, brings_notes: true };
                 (Role::Catalog.dns_name(), hello.encode_to_vec())
             }
         };
         let dialer = self.node.dialer(protocol::transport());
-        Ok(dialer.dial(&node.address, &name, hello.into()).await?.0)
+        dialer.dial_line(&node.address, &name, hello.into()).await
     }
 }
 
@@ -104,22 +100,20 @@ impl<E: Engine> Run<E> {
 
     pub(super) async fn take_step(
         &self,
-        connection: &Connection,
+        connection: &Line,
         step: Step,
     ) -> Result<Heard, keelhaul_mux::Error> {
-        let (request, heard, credit) = match step {
-            Step::Keep(keep) => (note_request::Step::Keep(keep), Some(Heard::Kept), Credit::None),
-            Step::Echo(round) => {
-                (note_request::Step::Echo(true), Some(Heard::Echoed(round)), Credit::None)
-            }
-            Step::Ask(_, depends_on) => {
-                (note_request::Step::Ask(self.author(depends_on)), None, Credit::Window)
-            }
+        let (request, heard) = match step {
+            Step::Keep(keep) => (note_request::Step::Keep(keep), Some(Heard::Kept)),
+            Step::Echo(round) => (note_request::Step::Echo(true), Some(Heard::Echoed(round))),
+            Step::Ask(_, depends_on) => (note_request::Step::Ask(self.author(depends_on)), None),
             Step::Close => return Ok(Heard::Lost),
         };
-        match protocol::exchange(&NoteRequest { step: Some(request) }, credit, connection).await {
-            Ok(reply) => Ok(heard
-                .unwrap_or_else(|| NoteReply::decode(reply).map_or(Heard::Refused, Heard::Asked))),
+        let request = NoteRequest { step: Some(request) }.encode_to_vec();
+        match connection.call(request.into(), Vec::new(), None).await {
+            Ok(reply) => Ok(heard.unwrap_or_else(|| {
+                NoteReply::decode(reply.bytes).map_or(Heard::Refused, Heard::Asked)
+            })),
             Err(_) if connection.is_usable() && !matches!(heard, Some(Heard::Echoed(_))) => {
                 Ok(Heard::Refused)
             }

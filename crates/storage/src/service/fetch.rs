@@ -224,13 +224,13 @@ impl StorageService {
         let (end, credit) = (Some(Bytes::new()), Credit::Exactly(lease));
         let open = Open { end, credit, ..Open::new(request.encode_to_vec()) };
         let stream = link.open(open).await.map_err(from_peer)?;
-        let head = stream.head().await.map_err(from_peer)?.unwrap_or_default();
+        let answer = stream.answer().await.map_err(from_peer)?;
 
         // The lease has paid for every block, so holding some does not keep the rest from coming.
         let mut blocks = Vec::new();
         while stream.recv_many(&mut blocks, count as usize).await.map_err(from_peer)? > 0 {}
         let position = BlockPosition { salt: chunk.salt, offset: chunk.origin };
-        match RowSums::decode(head) {
+        match RowSums::decode(answer) {
             Ok(RowSums { sums })
                 if !blocks.is_empty() && store::verify(&blocks, position, first_block).is_ok() =>
             {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use keelhaul_model::checksum::{BlockPosition, BodySum};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
@@ -16,8 +17,8 @@ use keelhaul_node::document;
 use prost::Message;
 use tokio::time::Instant;
 
-use super::transfer::pages_to_send;
-use super::{StorageService, cancelled};
+use super::exchange::pages_to_send;
+use super::{Exchange, StorageService, cancelled};
 use crate::store::ChunkKey;
 
 const MAX_PAGE_HOLDINGS: u32 = 1000;
@@ -27,13 +28,28 @@ const MAX_SUMMED_PAGES: u32 = 64;
 const READ_BACK_FOR: Duration = Duration::from_secs(4);
 
 impl StorageService {
+    /// Whether a node is up is judged by its status, so that comes as a call, which nothing delays.
     pub(super) async fn upkeep(
         &self,
         operation: Operation,
-        stream: &ServerStream,
-    ) -> Result<(), Error> {
+        exchange: &mut Exchange,
+    ) -> Result<Bytes, Error> {
+        match (operation, exchange) {
+            (Operation::Status(status), Exchange::Call(_)) => {
+                Ok(self.status(status).await?.encode_to_vec().into())
+            }
+            (Operation::TryLinks(_), Exchange::Call(_)) => {
+                Ok(self.broken_links().await.encode_to_vec().into())
+            }
+            (operation, Exchange::Stream(stream)) => {
+                self.obey(operation, stream).await.map(|()| Bytes::new())
+            }
+            _ => Err(ErrorKind::Unsupported.into()),
+        }
+    }
+
+    async fn obey(&self, operation: Operation, stream: &ServerStream) -> Result<(), Error> {
         match operation {
-            Operation::Status(status) => send_result(stream, self.status(status).await?).await,
             Operation::Inventory(Inventory { column, after, limit, brief, sum_pages }) => {
                 let after = after.is_some().then(|| ChunkKey::try_from(after)).transpose()?;
                 let limit =
@@ -49,7 +65,6 @@ impl StorageService {
                 send_result(stream, Found { held: self.store.upkeep().find(&chunks) }).await
             }
             Operation::ReadBack(order) => send_result(stream, self.read_back(order).await?).await,
-            Operation::TryLinks(_) => send_result(stream, self.broken_links().await).await,
             Operation::RaiseMinEpoch(RaiseMinEpoch { groups, without_disk }) => {
                 let epochs = groups.into_iter().map(|GroupEpoch { group, epoch }| (group, epoch));
                 match without_disk {
@@ -89,6 +104,8 @@ impl StorageService {
             | Operation::Read(_)
             | Operation::ReadLatest(_)
             | Operation::Abandon(_)
+            | Operation::Status(_)
+            | Operation::TryLinks(_)
             | Operation::Vouch(_)
             | Operation::Echo(_) => Err(ErrorKind::Unsupported.into()),
         }
@@ -176,7 +193,7 @@ impl StorageService {
 async fn send_result(stream: &ServerStream, result: impl Message) -> Result<(), Error> {
     let mut position = BlockPosition { salt: 0, offset: 0 };
     for bytes in result.encode_to_vec().chunks(BLOCK_SIZE) {
-        for mut page in pages_to_send(stream, stream.account(), 1).await? {
+        for mut page in pages_to_send(stream, 1).await? {
             page.extend(bytes);
             stream.send(page.into_block(position.checksum(bytes))).map_err(cancelled)?;
         }

@@ -11,8 +11,8 @@ use futures::stream::FuturesUnordered;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::{Append, AwaitGrowth, Grown, Growth, Read};
 use keelhaul_model::limits::{MAX_AWAITED_CHUNKS, MAX_TRANSFER_BLOCKS};
-use keelhaul_model::{Error, ErrorKind, Priority};
-use keelhaul_mux::{MAX_NOTE, ServerStream};
+use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::{Call, MAX_NOTE};
 use keelhaul_queue::RequestContext;
 use parking_lot::Mutex;
 use prost::Message;
@@ -20,8 +20,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
-use super::transfer::pages_to_send;
-use super::{StorageService, cancelled};
+use super::{Exchange, StorageService};
 use crate::store::{ChunkKey, Filled};
 
 /// Longer costs an idle upload fewer requests, and keeps a link's slot from others for longer.
@@ -63,15 +62,14 @@ impl Drop for Watcher<'_> {
 }
 
 impl StorageService {
-    pub(super) async fn preview(
+    pub(super) fn preview(
         &self,
         Append { id, first_block, salt, origin, .. }: Append,
         context: &RequestContext,
-        stream: &ServerStream,
+        call: &mut Call,
     ) -> Result<(), Error> {
         let (key, position) = (ChunkKey::try_from(id)?, BlockPosition { salt, offset: origin });
-        stream.expect_small_body();
-        let start = Vec::from_iter(stream.recv().await.map_err(cancelled)?);
+        let start = std::mem::take(&mut call.blocks);
         self.store.preview(key, position, first_block, &start, context)?;
         self.watchers.wake(key);
         Ok(())
@@ -80,7 +78,7 @@ impl StorageService {
     pub(super) async fn await_growth(
         &self,
         AwaitGrowth { chunks }: AwaitGrowth,
-        stream: &ServerStream,
+        call: &Call,
     ) -> Result<Bytes, Error> {
         if chunks.len() > MAX_AWAITED_CHUNKS {
             return Err(Error::new(ErrorKind::Invalid, "too many chunks for one wait"));
@@ -105,16 +103,12 @@ impl StorageService {
         let mut waits =
             pin!(waits.ready_chunks(MAX_AWAITED_CHUNKS).take_until(sleep(LONGEST_WAIT)));
         let mut growth = Growth::default();
-        while let Some(more) = tokio::select! {
-            biased;
-            more = waits.next() => more,
-            error = stream.closed() => return Err(cancelled(error)),
-        } {
+        while let Some(more) = waits.next().await {
             growth.chunks.extend(more);
             if growth.chunks.len() == chunks.len() || growth.encoded_len() > MAX_NOTE {
                 break;
             }
-            stream.send_note(growth.encode_to_vec().into());
+            call.send_note(growth.encode_to_vec().into());
         }
         Ok(Growth { chunks: (0..chunks.len()).map(now).collect() }.encode_to_vec().into())
     }
@@ -123,22 +117,18 @@ impl StorageService {
         &self,
         read: Read,
         context: &RequestContext,
-        stream: &ServerStream,
+        exchange: &mut Exchange,
     ) -> Result<(), Error> {
         let key = ChunkKey::try_from(read.id)?;
         if self.store.size_of(read.column, key).is_ok() {
-            return self.read(read, context, stream).await;
+            return self.read(read, context, exchange).await.map(drop);
         }
-        let account = match context.priority {
-            Priority::Small => &stream.small_account(),
-            Priority::Bulk | Priority::Background => stream.account(),
-        };
-        let pages = pages_to_send(stream, account, read.blocks.min(MAX_TRANSFER_BLOCKS)).await?;
+        let pages = exchange.pages(read.blocks.min(MAX_TRANSFER_BLOCKS)).await?;
         for (mut page, Filled { length, checksum }) in
             self.store.read_open(key, read.first_block, pages, context).await?
         {
             page.set_len(length);
-            stream.send(page.into_block(checksum)).map_err(cancelled)?;
+            exchange.send(page.into_block(checksum))?;
             self.metrics.sent_bytes.inc_by(length as u64);
             self.rate_limiter.note_served(length as u64);
         }

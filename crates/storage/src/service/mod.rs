@@ -1,5 +1,6 @@
 //! The store on the network: who may ask for what, and one task for each request.
 
+mod exchange;
 mod fetch;
 mod idle_time;
 mod keeper;
@@ -19,11 +20,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_catalog::Catalog;
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{Found, LinkHello, Request};
+use keelhaul_model::chunk::{Found, Request};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::{MAX_LINK_STREAMS, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority, time_left};
-use keelhaul_mux::{Admitted, Block, Code, Connection, Dialer, Hello, Page, ServerStream, Service};
+use keelhaul_mux::{
+    Admitted, Block, Call, Code, Connection, Dialer, Hello, Page, ServerStream, Service,
+};
 use keelhaul_node::{LinkThread, LinkThreads, Node, Peer, Role, Shutdown};
 use keelhaul_queue::{Client, FairQueue, RequestContext, Tenant};
 use parking_lot::Mutex;
@@ -32,6 +35,7 @@ use tokio::runtime::Handle;
 use tokio::time::Instant;
 use tracing::{Instrument, Span};
 
+use self::exchange::{Exchange, cancelled};
 use self::idle_time::{IdleTime, Load, Turn};
 use self::latest::Latest;
 use self::live::Watchers;
@@ -155,8 +159,7 @@ impl StorageService {
         let unknown = || Error::new(ErrorKind::Unavailable, format!("node {id} is not in the map"));
         let node = node.ok_or_else(unknown)?;
         let name = Role::Storage.node_dns_name(&node.name);
-        let hello = LinkHello { bulk: true }.encode_to_vec().into();
-        Ok(self.dialer.dial(&node.address, &name, hello).await.map_err(from_peer)?.0)
+        Ok(self.dialer.dial(&node.address, &name, Bytes::new()).await.map_err(from_peer)?.0)
     }
 
     async fn perform(
@@ -164,45 +167,115 @@ impl StorageService {
         caller: &Session,
         operation: Operation,
         context: &RequestContext,
-        stream: &ServerStream,
+        exchange: &mut Exchange,
     ) -> Result<Bytes, Error> {
         if context.priority == Priority::Bulk {
             *self.bulk_at.lock() = Some(Instant::now());
         }
-        let done = match operation {
-            Operation::Append(append) => {
+        let done = match (operation, exchange) {
+            (Operation::Append(append), exchange) => {
                 let key = append.id.try_into()?;
                 let name = latest::name_of(&append).filter(|_| context.priority.is_small());
-                self.append(append, context, stream).await?;
+                self.append(append, context, exchange).await?;
                 name.inspect(|name| self.latest.lock().insert(*name, key));
                 self.watchers.wake(key);
                 return Ok(self.appended());
             }
-            Operation::Preview(preview) => Box::pin(self.preview(preview, context, stream)).await,
-            Operation::AwaitGrowth(wait) => return Box::pin(self.await_growth(wait, stream)).await,
-            Operation::ReadOpen(read) => Box::pin(self.read_open(read, context, stream)).await,
-            Operation::ReadLatest(read) => return self.read_latest(read, context, stream).await,
-            Operation::Read(read) if caller.role == Role::Storage => {
-                let _turn = self.idle_turn(read.urgent).await;
-                Box::pin(self.read(read, context, stream)).await
+            (Operation::Preview(preview), Exchange::Call(call)) => {
+                self.preview(preview, context, call)
             }
-            Operation::Read(read) => self.read(read, context, stream).await,
-            Operation::Abandon(abandon) => {
+            (Operation::AwaitGrowth(wait), Exchange::Call(call)) => {
+                return Box::pin(self.await_growth(wait, call)).await;
+            }
+            (Operation::ReadOpen(read), exchange) => {
+                Box::pin(self.read_open(read, context, exchange)).await
+            }
+            (Operation::ReadLatest(read), exchange) => {
+                return self.read_latest(read, context, exchange).await;
+            }
+            (Operation::Read(read), exchange) => {
+                let _turn = match caller.role {
+                    Role::Storage => Some(self.idle_turn(read.urgent).await),
+                    _ => None,
+                };
+                return self.read(read, context, exchange).await;
+            }
+            (Operation::Abandon(abandon), _) => {
                 self.store.abandon_for_good(Draft::by_writer(abandon.id.try_into()?));
                 Ok(())
             }
-            Operation::Find(find) if caller.role == Role::Gateway => {
+            (Operation::Find(find), _) if caller.role == Role::Gateway => {
                 let held = self.store.upkeep().find(&find.chunks);
                 return Ok(Found { held }.encode_to_vec().into());
             }
             // Boxed, so that appends and reads do not carry these larger futures.
-            operation if caller.role == Role::Keeper => {
-                Box::pin(self.store.unless_hung(self.upkeep(operation, stream))).await?
+            (operation, exchange) if caller.role == Role::Keeper => {
+                return Box::pin(self.store.unless_hung(self.upkeep(operation, exchange))).await?;
             }
-
             _ => Err(Error::new(ErrorKind::Forbidden, "only the keeper may ask for that")),
         };
         done.map(|()| Bytes::new())
+    }
+
+    async fn respond(
+        self: Arc<Self>,
+        caller: Arc<Session>,
+        request: Bytes,
+        mut exchange: Exchange,
+    ) {
+        let (span, outcome) = match caller.role {
+            Role::Catalog => (Span::none(), Box::pin(self.serve_member(request)).await),
+            _ => match Request::decode(request) {
+                Ok(Request { operation: Some(Operation::Echo(bytes)), .. }) => {
+                    let bytes = Bytes::from(bytes);
+                    exchange.send_first(bytes.clone());
+                    return exchange.finish(Code::OK, bytes);
+                }
+                Ok(Request { operation: Some(Operation::Vouch(revoked_in)), .. }) => {
+                    if revoked_in < self.store.revoked_in() {
+                        return exchange.finish(ErrorKind::StaleEpoch.code(), Bytes::new());
+                    }
+                    return exchange
+                        .finish(Code::OK, keelhaul_model::now_ms().encode_to_vec().into());
+                }
+                Ok(Request { id, tenant, client, time_left_ms, operation: Some(operation) }) => {
+                    let deadline =
+                        time_left::decode(time_left_ms).map(|left| Instant::now() + left);
+                    let (tenant, priority) = (Tenant(tenant), caller.priority());
+                    let context = &RequestContext {
+                        id,
+                        tenant,
+                        client: Client(client as u16),
+                        priority,
+                        deadline,
+                        patience_ms: 0,
+                    };
+                    let _counted = self.metrics.begin(&operation);
+                    let span = context.debug_span();
+                    let performing = self.perform(&caller, operation, context, &mut exchange);
+                    let outcome = performing.instrument(span.clone()).await;
+                    (span, outcome)
+                }
+                Ok(Request { operation: None, .. }) => {
+                    (Span::none(), Err(ErrorKind::Unsupported.into()))
+                }
+                Err(error) => {
+                    (Span::none(), Err(Error::new(ErrorKind::Invalid, error.to_string())))
+                }
+            },
+        };
+        match outcome {
+            Ok(answer) => {
+                tracing::debug!(parent: &span, "served a request");
+                exchange.finish(Code::OK, answer);
+            }
+            Err(error) => {
+                tracing::debug!(parent: &span, %error, "request failed");
+                self.metrics.count_failure(error.kind);
+                let (code, payload) = error.encode();
+                exchange.finish(code, payload);
+            }
+        }
     }
 }
 
@@ -223,7 +296,7 @@ impl Service for StorageService {
     type Session = Session;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Session>, (Code, Bytes)> {
-        let is_bulk = LinkHello::decode(&*hello.payload).is_ok_and(|hello| hello.bulk);
+        let is_bulk = !hello.is_line;
         match hello.certificate.as_ref().map(Peer::from_certificate) {
             Some(Ok(Peer {
                 role: role @ (Role::Gateway | Role::Keeper | Role::Storage | Role::Catalog),
@@ -250,56 +323,22 @@ impl Service for StorageService {
         caller.thread.as_deref()
     }
 
-    async fn serve(self: Arc<Self>, caller: Arc<Session>, request: Bytes, stream: ServerStream) {
-        if caller.role == Role::Catalog {
-            return Box::pin(self.serve_member(request, &stream)).await;
-        }
-        let (span, outcome) = match Request::decode(request) {
-            Ok(Request { operation: Some(Operation::Echo(bytes)), .. }) => {
-                let bytes = Bytes::from(bytes);
-                stream.send_head(bytes.clone());
-                return stream.finish(Code::OK, bytes);
-            }
-            Ok(Request { operation: Some(Operation::Vouch(revoked_in)), .. }) => {
-                if revoked_in < self.store.revoked_in() {
-                    return stream.finish(ErrorKind::StaleEpoch.code(), Bytes::new());
-                }
-                return stream.finish(Code::OK, keelhaul_model::now_ms().encode_to_vec().into());
-            }
-            Ok(Request { id, tenant, client, time_left_ms, operation: Some(operation) }) => {
-                let deadline = time_left::decode(time_left_ms).map(|left| Instant::now() + left);
-                let (tenant, priority) = (Tenant(tenant), caller.priority());
-                let context = &RequestContext {
-                    id,
-                    tenant,
-                    client: Client(client as u16),
-                    priority,
-                    deadline,
-                    patience_ms: 0,
-                };
-                let _counted = self.metrics.begin(&operation);
-                let span = context.debug_span();
-                let performing = self.perform(&caller, operation, context, &stream);
-                let outcome = performing.instrument(span.clone()).await;
-                (span, outcome)
-            }
-            Ok(Request { operation: None, .. }) => {
-                (Span::none(), Err(ErrorKind::Unsupported.into()))
-            }
-            Err(error) => (Span::none(), Err(Error::new(ErrorKind::Invalid, error.to_string()))),
-        };
-        match outcome {
-            Ok(answer) => {
-                tracing::debug!(parent: &span, "served a request");
-                stream.finish(Code::OK, answer);
-            }
-            Err(error) => {
-                tracing::debug!(parent: &span, %error, "request failed");
-                self.metrics.count_failure(error.kind);
-                let (code, payload) = error.encode();
-                stream.finish(code, payload);
-            }
-        }
+    fn serve(
+        self: Arc<Self>,
+        caller: Arc<Session>,
+        request: Bytes,
+        stream: ServerStream,
+    ) -> impl Future<Output = ()> + Send + 'static {
+        self.respond(caller, request, Exchange::Stream(stream))
+    }
+
+    fn serve_call(
+        self: Arc<Self>,
+        caller: Arc<Session>,
+        request: Bytes,
+        call: Call,
+    ) -> impl Future<Output = ()> + Send + 'static {
+        self.respond(caller, request, Exchange::Call(call))
     }
 }
 
@@ -311,11 +350,6 @@ fn from_peer(error: keelhaul_mux::Error) -> Error {
         }
         error => Error::new(ErrorKind::Unavailable, format!("another node failed: {error}")),
     }
-}
-
-/// The caller has gone, so nobody will see this.
-fn cancelled(error: keelhaul_mux::Error) -> Error {
-    Error::new(ErrorKind::Cancelled, error.to_string())
 }
 
 impl Blocks for Vec<Block> {

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_model::note::note_request::Step;
 use keelhaul_model::note::{Author, NoteReply, NoteRequest, Order, Phase};
 use keelhaul_model::{Error, ErrorKind, ShardId};
-use keelhaul_mux::ServerStream;
+use prost::Message;
 
 use super::StorageService;
 
@@ -16,26 +15,15 @@ const ROOT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl StorageService {
     /// It needs no cluster map, since the root shard gives none until it has heard its notes.
-    pub(super) async fn serve_member(&self, opening: Bytes, stream: &ServerStream) {
-        match self.take_step(opening, stream).await {
-            Ok(reply) => protocol::respond(&reply, stream).await,
-            Err(error) => {
-                self.metrics.count_failure(error.kind);
-                let (code, payload) = error.encode();
-                stream.finish(code, payload);
-            }
-        }
-    }
-
-    async fn take_step(&self, opening: Bytes, stream: &ServerStream) -> Result<NoteReply, Error> {
-        let request = protocol::receive::<NoteRequest>(opening, stream).await;
+    pub(super) async fn serve_member(&self, request: Bytes) -> Result<Bytes, Error> {
+        let request = NoteRequest::decode(request);
         match request.map_err(|error| Error::new(ErrorKind::Invalid, error.to_string()))?.step {
-            Some(Step::Ask(author)) => return self.ask(author).await,
+            Some(Step::Ask(author)) => return Ok(self.ask(author).await?.encode_to_vec().into()),
             Some(Step::Keep(keep)) => self.store.unless_hung(self.store.keep_note(keep)).await??,
             Some(Step::Echo(_)) => {}
             None => return Err(ErrorKind::Unsupported.into()),
         }
-        Ok(NoteReply::default())
+        Ok(Bytes::new())
     }
 
     async fn ask(&self, author: Author) -> Result<NoteReply, Error> {

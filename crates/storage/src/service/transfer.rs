@@ -7,11 +7,11 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Append, Appended, ChunkId, Read, ReadLatest, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, ColumnId, Error, ErrorKind, NameHash, Priority};
-use keelhaul_mux::{Account, Block, Page, ServerStream};
+use keelhaul_mux::Block;
 use keelhaul_queue::RequestContext;
 use prost::Message;
 
-use super::{StorageService, cancelled};
+use super::{Exchange, StorageService};
 use crate::store::{Blocks, ChunkKey, Draft, Label, Staged, block_count};
 
 /// Comes after each wait and before each use of the disk, so that the disk does no work whose
@@ -28,7 +28,7 @@ impl StorageService {
         &self,
         append: Append,
         context: &RequestContext,
-        stream: &ServerStream,
+        exchange: &mut Exchange,
     ) -> Result<(), Error> {
         let key = ChunkKey::try_from(append.id)?;
         let draft = Draft::by_writer(key);
@@ -41,10 +41,7 @@ impl StorageService {
             return Err(Error::new(ErrorKind::Invalid, "the seal is for another chunk"));
         }
 
-        if context.priority == Priority::Small {
-            stream.expect_small_body();
-        }
-        let mut blocks = self.receive(stream).await?;
+        let mut blocks = self.receive(exchange).await?;
         if let Some((label, epoch)) = &seal
             && (append.first_block, position) == (0, label.position)
             && !blocks.is_empty()
@@ -53,7 +50,7 @@ impl StorageService {
         {
             while !blocks.is_empty() {
                 blocks.into_iter().try_for_each(|block| staged.push(&block, block.checksum()))?;
-                blocks = self.receive(stream).await?;
+                blocks = self.receive(exchange).await?;
             }
             check_deadline(context)?;
             return Ok(self.store.seal_staged(draft, label, *epoch, staged, context).await?);
@@ -65,7 +62,7 @@ impl StorageService {
             let first = next_block;
             check_deadline(context)?;
             if let Some(cell) = self.store.stage_cell(context) {
-                let cell = Box::pin(self.gather(cell, &mut blocks, stream)).await?;
+                let cell = Box::pin(self.gather(cell, &mut blocks, exchange)).await?;
                 next_block = first.saturating_add(cell.count() as u32);
                 self.store.append(draft, position, first, cell, context).await?;
             } else {
@@ -75,7 +72,7 @@ impl StorageService {
                     .await?;
             }
             if blocks.is_empty() {
-                blocks = self.receive(stream).await?;
+                blocks = self.receive(exchange).await?;
             }
         }
         if let Some((label, epoch)) = &seal {
@@ -90,7 +87,7 @@ impl StorageService {
         &self,
         mut cell: Staged,
         blocks: &mut Vec<Block>,
-        stream: &ServerStream,
+        exchange: &mut Exchange,
     ) -> Result<Staged, Error> {
         while !blocks.is_empty() {
             let count = blocks.len().min(CELL_BLOCKS as usize - cell.count());
@@ -98,7 +95,7 @@ impl StorageService {
             if cell.count() == CELL_BLOCKS as usize {
                 break;
             }
-            *blocks = self.receive(stream).await?;
+            *blocks = self.receive(exchange).await?;
         }
         Ok(cell)
     }
@@ -109,9 +106,8 @@ impl StorageService {
     }
 
     /// The blocks that have arrived: at least one, until the body has ended.
-    async fn receive(&self, stream: &ServerStream) -> Result<Vec<Block>, Error> {
-        let mut blocks = Vec::new();
-        stream.recv_many(&mut blocks, MAX_TRANSFER_BLOCKS as usize).await.map_err(cancelled)?;
+    async fn receive(&self, exchange: &mut Exchange) -> Result<Vec<Block>, Error> {
+        let blocks = exchange.receive().await?;
         let bytes = blocks.iter().map(|block| block.len() as u64).sum();
         self.metrics.received_bytes.inc_by(bytes);
         self.rate_limiter.note_served(bytes);
@@ -122,7 +118,7 @@ impl StorageService {
         &self,
         ReadLatest { name, group }: ReadLatest,
         context: &RequestContext,
-        stream: &ServerStream,
+        exchange: &mut Exchange,
     ) -> Result<Bytes, Error> {
         let (key, column) = (self.latest.lock().get(NameHash(name)), ColumnId(group.0));
         let Some(key) = key.filter(|key| self.store.size_of(column, *key).is_ok()) else {
@@ -131,16 +127,17 @@ impl StorageService {
         let id = ChunkId::from(key);
         let read = Read { id: Some(id), column, blocks: MAX_TRANSFER_BLOCKS, ..Read::default() };
         let _counted = self.metrics.begin(&Operation::Read(read));
-        self.read(read, context, stream).await?;
+        self.read(read, context, exchange).await?;
         Ok(id.encode_to_vec().into())
     }
 
+    /// The answer has the [`RowSums`] of a piece.
     pub(super) async fn read(
         &self,
         read: Read,
         context: &RequestContext,
-        stream: &ServerStream,
-    ) -> Result<(), Error> {
+        exchange: &mut Exchange,
+    ) -> Result<Bytes, Error> {
         let key = ChunkKey::try_from(read.id)?;
         if read.blocks > MAX_TRANSFER_BLOCKS {
             return Err(Error::new(ErrorKind::Invalid, "too many blocks in one read"));
@@ -155,50 +152,21 @@ impl StorageService {
             let blocks = end.saturating_sub(read.first_block);
             self.rate_limiter.note_served(size.min(blocks * BLOCK_SIZE as u32).into());
         }
-        let account = match context.priority {
-            Priority::Small => &stream.small_account(),
-            Priority::Bulk | Priority::Background => stream.account(),
-        };
-        if let Some(sums) =
-            self.store.row_sums(read.column, key, read.first_block..end, context).await?
-        {
-            stream.send_head(RowSums { sums }.encode_to_vec().into());
-        }
+        let sums = self.store.row_sums(read.column, key, read.first_block..end, context).await?;
         let mut next = read.first_block;
         while next < end {
-            let pages = pages_to_send(stream, account, end - next).await?;
+            let pages = exchange.pages(end - next).await?;
             check_deadline(context)?;
             let count = pages.len() as u32;
             for (mut page, filled) in
                 self.store.read(read.column, key, next, pages, context).await?
             {
                 page.set_len(filled.length);
-                stream.send(page.into_block(filled.checksum)).map_err(cancelled)?;
+                exchange.send(page.into_block(filled.checksum))?;
                 self.metrics.sent_bytes.inc_by(filled.length as u64);
             }
             next += count;
         }
-        Ok(())
-    }
-}
-
-/// Waits for between one and `most` pages whose blocks could leave soon.
-pub(super) async fn pages_to_send(
-    stream: &ServerStream,
-    account: &Account,
-    most: u32,
-) -> Result<Vec<Page>, Error> {
-    let room = loop {
-        match stream.room(0).await.map_err(cancelled)? {
-            0 => stream.flushed().await.map_err(cancelled)?,
-            room => break room,
-        }
-    };
-    tokio::select! {
-        biased;
-        mut lease = account.lease(most.min(room)) => {
-            Ok(std::iter::from_fn(|| lease.page()).collect())
-        }
-        error = stream.closed() => Err(cancelled(error)),
+        Ok(sums.map(|sums| RowSums { sums }.encode_to_vec().into()).unwrap_or_default())
     }
 }

@@ -141,7 +141,11 @@ impl Committer {
                     self.order_spare(&segment);
                     self.segment = Some(segment);
                     // With nothing more to sync, this thread writes the replies, and wakes no other.
-                    if commits.is_empty() { task::run_woken(answer) } else { answer() }
+                    if commits.is_empty() {
+                        task::run_woken(answer)
+                    } else {
+                        task::wake_together(answer)
+                    }
                 }
                 Err(error) => {
                     self.core.note_failure(&error);

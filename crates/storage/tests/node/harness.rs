@@ -8,13 +8,14 @@ use bytes::Bytes;
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Append, Chunk, ChunkId, Holding, LinkHello, NodeStatus, Owner, Read, Request, Seal, Status,
-    UploadId,
+    Append, Chunk, ChunkId, Holding, NodeStatus, Owner, Read, Request, Seal, Status, UploadId,
 };
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::units::Size;
-use keelhaul_model::{BLOCK_SIZE, BucketId, ColumnId, Epoch, Error, ErrorKind, GroupId, NodeId};
-use keelhaul_mux::{Account, Block, Connection, Credit, Open};
+use keelhaul_model::{
+    BLOCK_SIZE, BucketId, ColumnId, Epoch, Error, ErrorKind, GroupId, NodeId, Priority,
+};
+use keelhaul_mux::{Account, Answer, Block, Connection, Credit, Lease, Line, Open};
 use keelhaul_node::pki::Authority;
 use keelhaul_node::{Node, Role, Shutdown};
 use keelhaul_storage::{Config, Storage};
@@ -79,28 +80,28 @@ impl Site {
     }
 
     pub(crate) async fn try_call(&self, role: Role, node: &Running) -> Result<Caller, ErrorKind> {
-        self.dial(role, node, LinkHello::default()).await
+        self.dial(role, node, matches!(role, Role::Gateway | Role::Catalog)).await
     }
 
-    /// A gateway's link for bulk.
+    /// A gateway that sends even small chunks as bulk.
     pub(crate) async fn call_in_bulk(&self, node: &Running) -> Caller {
-        self.dial(Role::Gateway, node, LinkHello { bulk: true }).await.unwrap()
+        self.dial(Role::Gateway, node, false).await.unwrap()
     }
 
     async fn dial(
         &self,
         role: Role,
         node: &Running,
-        hello: LinkHello,
+        makes_calls: bool,
     ) -> Result<Caller, ErrorKind> {
-        let hello = hello.encode_to_vec().into();
         let identity =
             keelhaul_node::Config { memory: Some(Size::gib(1)), ..self.identity(role, "caller") };
         let caller = Node::start(&identity, role).await.unwrap();
         let dialer = caller.dialer(keelhaul_mux::Config::default());
         let name = Role::Storage.node_dns_name(&node.name);
-        let (link, _) = dialer.dial(&node.address, &name, hello).await.map_err(kind)?;
-        Ok(Caller { link, account: caller.budget().account("") })
+        let (link, _) = dialer.dial(&node.address, &name, Bytes::new()).await.map_err(kind)?;
+        let line = dialer.dial_line(&node.address, &name, Bytes::new()).await.map_err(kind)?;
+        Ok(Caller { link, line, makes_calls, account: caller.budget().account("") })
     }
 
     fn identity(&self, role: Role, name: &str) -> keelhaul_node::Config {
@@ -169,6 +170,9 @@ impl Sample {
 
 pub(crate) struct Caller {
     pub(crate) link: Connection,
+    line: Line,
+    /// For small chunks.
+    makes_calls: bool,
     account: Account,
 }
 
@@ -189,6 +193,9 @@ impl Caller {
             let mut page = self.account.child().lease(1).await.page().unwrap();
             page.extend(bytes);
             body.push(page.into_block(checksum));
+        }
+        if self.calls_for(sample) {
+            return self.call(Operation::Append(append), body, None).await.map(drop);
         }
         self.exchange(Operation::Append(append), body, Credit::None).await.map(drop)
     }
@@ -243,7 +250,12 @@ impl Caller {
         while lease.pages() < count {
             lease.merge(self.account.child().lease(count - lease.pages()).await);
         }
-        let body = self.exchange(Operation::Read(read), Vec::new(), Credit::Exactly(lease)).await?;
+        let body = match self.calls_for(sample) {
+            true => self.call(Operation::Read(read), Vec::new(), Some(lease)).await?.blocks,
+            false => {
+                self.exchange(Operation::Read(read), Vec::new(), Credit::Exactly(lease)).await?
+            }
+        };
         let expected = (blocks.start..blocks.end.min(sample.blocks())).map(|n| sample.block(n));
         assert!(body.iter().map(|block| (&block[..], block.checksum())).eq(expected));
         Ok(())
@@ -271,7 +283,22 @@ impl Caller {
     }
 
     pub(crate) async fn status(&self) -> NodeStatus {
-        self.ask(Operation::Status(Status { digests: true, ..Status::default() })).await.unwrap()
+        let status = Operation::Status(Status { digests: true, ..Status::default() });
+        NodeStatus::decode(self.call(status, Vec::new(), None).await.unwrap().bytes).unwrap()
+    }
+
+    fn calls_for(&self, sample: &Sample) -> bool {
+        self.makes_calls && Priority::of_size(sample.bytes.len() as u64).is_small()
+    }
+
+    pub(crate) async fn call(
+        &self,
+        operation: Operation,
+        body: Vec<Block>,
+        pages: Option<Lease>,
+    ) -> Result<Answer, ErrorKind> {
+        let request = Request { operation: Some(operation), ..Request::default() };
+        self.line.call(request.encode_to_vec().into(), body, pages).await.map_err(kind)
     }
 
     async fn exchange(

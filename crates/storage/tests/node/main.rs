@@ -179,6 +179,10 @@ async fn callers_may_do_only_what_their_role_allows() {
         let order = Operation::DropGroup(DropGroup { column: ColumnId(3), epoch: Epoch(1) });
         assert_eq!(caller.ask::<()>(order).await, Err(ErrorKind::Forbidden));
         let status = Operation::Status(Status::default());
+        assert_eq!(
+            caller.call(status.clone(), Vec::new(), None).await.err(),
+            Some(ErrorKind::Forbidden)
+        );
         assert_eq!(caller.ask::<()>(status).await, Err(ErrorKind::Forbidden));
         for (request, expected) in [
             (&b"\xff\xff"[..], ErrorKind::Invalid),

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::{ShardId, Term};
-use keelhaul_mux::{Connection, Dialer, Health};
+use keelhaul_mux::{Connection, Dialer, Health, Line};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::watch;
@@ -42,7 +42,9 @@ pub(super) struct Member {
     pub(super) address: String,
     /// As a witness of reads. The leader is asked however slow it is, until it fails its trial.
     pub(super) health: Health,
-    connection: Mutex<Option<Connection>>,
+    line: Mutex<Option<Line>>,
+    /// For spans and subscriptions. It is dialled when one needs it.
+    connection: Arc<tokio::sync::Mutex<Option<Connection>>>,
     /// What it said last, unless it has failed to answer since.
     status: Mutex<Option<Status>>,
     /// Why it could not be dialled, if that was so at the last attempt.
@@ -67,8 +69,8 @@ impl Member {
         self.status.lock().is_some()
     }
 
-    pub(super) fn connection(&self) -> Option<Connection> {
-        self.connection.lock().clone().filter(Connection::is_usable)
+    fn line(&self) -> Option<Line> {
+        self.line.lock().clone().filter(Line::is_usable)
     }
 
     fn describe(&self, why: &str) -> String {
@@ -86,7 +88,8 @@ impl Members {
         let member = |address: &String| Member {
             address: address.clone(),
             health: Health::new(COOLDOWNS),
-            connection: Mutex::default(),
+            line: Mutex::default(),
+            connection: Arc::default(),
             status: Mutex::default(),
             dial_failure: Mutex::default(),
             is_probing: AtomicBool::default(),
@@ -208,11 +211,32 @@ impl Members {
         Err(Fault::Unknown(format!("{}: {why}", self.all[route.member].address)))
     }
 
-    /// One request to one member. Only probes dial, since a caller may not stay for a slow dial.
+    /// A member's connection. A dial goes on without the caller, who may not stay for a slow one.
+    pub(super) async fn connection(&self, index: usize) -> Result<Connection, Fault> {
+        let member = &self.all[index];
+        let mut kept = member.connection.clone().lock_owned().await;
+        if let Some(connection) = kept.clone().filter(Connection::is_usable) {
+            return Ok(connection);
+        }
+        let (dialer, address, hello) =
+            (self.dialer.clone(), member.address.clone(), self.hello.clone());
+        let dial = tokio::spawn(async move {
+            let dialled = dialer.dial(&address, SERVER_NAME, hello).await;
+            dialled.map(|it| kept.insert(it.0).clone()).map_err(|error| explain(&error))
+        });
+        let dialled = dial.await.unwrap_or_else(|error| Err(error.to_string()));
+        dialled.map_err(|why| Fault::Unavailable(member.describe(&why)))
+    }
+
+    /// One request to one member. Only probes dial its line, since a caller may not stay for a slow dial.
     pub(super) async fn send(&self, index: usize, request: &Request) -> Result<Response, Fault> {
         let member = &self.all[index];
-        let result = match member.connection() {
-            Some(connection) => request.send(&connection).await,
+        let result = match member.line() {
+            Some(_) if request.has_span() => {
+                let connection = Box::pin(self.connection(index)).await?;
+                Box::pin(request.send(&connection)).await
+            }
+            Some(line) => request.call(&line).await,
             None => Err(Fault::Unavailable("there is no connection".into())),
         };
         result.iter().for_each(|response| self.memory.learn(request, response));
@@ -224,7 +248,7 @@ impl Members {
         }
     }
 
-    /// A member's status, through a new connection if need be.
+    /// A member's status, through a new line if need be.
     pub(super) async fn probe(&self, index: usize) -> Result<Status, Fault> {
         self.probe_with(index, Request::default()).await
     }
@@ -232,16 +256,16 @@ impl Members {
     async fn probe_with(&self, index: usize, request: Request) -> Result<Status, Fault> {
         let member = &self.all[index];
         let mut probe = std::pin::pin!(async {
-            if member.connection().is_none() {
+            if member.line().is_none() {
                 let dialled =
-                    self.dialer.dial(&member.address, SERVER_NAME, self.hello.clone()).await;
+                    self.dialer.dial_line(&member.address, SERVER_NAME, self.hello.clone()).await;
                 let dialled = dialled.map_err(|error| member.describe(&explain(&error)));
                 *member.dial_failure.lock() = dialled.as_ref().err().cloned();
-                let (connection, _) = dialled.map_err(|why| {
+                let line = dialled.map_err(|why| {
                     self.learn(index, None);
                     Fault::Unavailable(why)
                 })?;
-                *member.connection.lock() = Some(connection);
+                *member.line.lock() = Some(line);
             }
             self.send(index, &request).await.map(|response| response.status)
         });

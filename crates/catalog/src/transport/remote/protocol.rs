@@ -1,8 +1,8 @@
 //! What a shard's members are asked, and what they answer.
 //!
-//! Each request is one stream of the Keelhaul transport, under mutual TLS. A request or a response
-//! that fits in the stream's opening or closing message travels there. A longer one travels as the
-//! stream's body, and that message is then empty.
+//! A request is a call on a line, under mutual TLS, unless it has a span or no end. It is then one stream of
+//! a connection. A request or a response that fits in the stream's opening or closing message travels there.
+//! A longer one travels as the stream's body, and that message is then empty.
 
 use std::io;
 use std::time::Duration;
@@ -12,7 +12,8 @@ use keelhaul_model::checksum::BodySum;
 use keelhaul_model::note::{Mark, Order, Standing};
 use keelhaul_model::{ShardId, Term};
 use keelhaul_mux::{
-    BLOCK_SIZE, Code, Connection, Credit, MAX_MESSAGE, Open, Outcome as Fate, ServerStream, Stream,
+    BLOCK_SIZE, Code, Connection, Credit, Line, MAX_MESSAGE, Open, Outcome as Fate, ServerStream,
+    Stream,
 };
 use prost::Message;
 
@@ -219,16 +220,6 @@ pub struct Read {
     /// must prove it, by asking the other members.
     #[prost(bool, tag = "2")]
     pub through_log: bool,
-}
-
-impl Read {
-    /// Whether the answers may well not fit in the stream's closing message. Without credit they
-    /// would then cost a second round trip, during which the next batch would grow as long.
-    fn expects_long_response(&self) -> bool {
-        const USUAL_ANSWER_BYTES: usize = 512;
-        self.queries.len() > MAX_MESSAGE / USUAL_ANSWER_BYTES
-            || self.queries.iter().any(|query| query.span.is_some())
-    }
 }
 
 /// A batch of commands.
@@ -484,26 +475,37 @@ impl From<Failure> for Fault {
 }
 
 impl Request {
-    /// Sends this request, and waits for its response.
+    /// Whether its response may be so long that it would hold up a line's other calls.
+    pub(super) fn has_span(&self) -> bool {
+        matches!(&self.operation, Some(Operation::Read(read)) if read.queries.iter().any(|it| it.span.is_some()))
+    }
+
+    /// Sends this request as a call, and waits for its response.
+    pub async fn call(&self, line: &Line) -> Result<Response, Fault> {
+        let answer = line.call(self.encode_to_vec().into(), Vec::new(), None).await;
+        response(answer.map(|it| it.bytes))
+    }
+
+    /// The same, as a stream.
     pub async fn send(&self, connection: &Connection) -> Result<Response, Fault> {
         // Credit is memory, so it is given beforehand only where a long response is usual.
-        let credit = match &self.operation {
-            Some(Operation::Read(read)) if read.expects_long_response() => Credit::Window,
-            _ => Credit::None,
-        };
-        match exchange(self, credit, connection).await {
-            Ok(response) => Response::decode(response).map_err(|it| Fault::Unknown(it.to_string())),
-            Err(error) if error.outcome() == Fate::Refused => {
-                Err(Fault::Unavailable(error.to_string()))
-            }
-            Err(error) => Err(Fault::Unknown(error.to_string())),
-        }
+        let credit = if self.has_span() { Credit::Window } else { Credit::None };
+        response(exchange(self, credit, connection).await)
     }
 }
 
-/// Sends any request, and gives the bytes of its response. Members call storage nodes in this way too.
-pub async fn exchange(
-    request: &impl Message,
+fn response(answer: Result<Bytes, keelhaul_mux::Error>) -> Result<Response, Fault> {
+    match answer {
+        Ok(response) => Response::decode(response).map_err(|it| Fault::Unknown(it.to_string())),
+        Err(error) if error.outcome() == Fate::Refused => {
+            Err(Fault::Unavailable(error.to_string()))
+        }
+        Err(error) => Err(Fault::Unknown(error.to_string())),
+    }
+}
+
+async fn exchange(
+    request: &Request,
     credit: Credit,
     connection: &Connection,
 ) -> Result<Bytes, keelhaul_mux::Error> {

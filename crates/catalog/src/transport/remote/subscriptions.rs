@@ -81,13 +81,11 @@ impl Subscriptions {
     /// Returns when the stream is of no further use.
     async fn use_stream(&self) -> Option<Infallible> {
         let route = self.members.route().await.ok()?;
-        let Some(connection) = self.members.all[route.member].connection() else {
-            self.members.probe_all();
-            return None;
-        };
         let request = Request { operation: Some(Operation::Subscribe(())), ..Request::default() };
         let open = Open { credit: Credit::Window, ..Open::new(request.encode_to_vec()) };
         let exchange = async {
+            let connection = self.members.connection(route.member).await;
+            let connection = connection.inspect_err(|_| self.members.probe_all()).ok()?;
             let stream = connection.open(open).await.ok()?;
             stream.keep_credit(SUBSCRIPTION_WINDOW);
             tokio::select! {
