@@ -1,14 +1,14 @@
 //! Writing one chunk: whole, if all its blocks are at hand, or else as they come.
 
 use std::mem;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32};
 use std::task::Context;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{Either, join_all, select};
 use keelhaul_coding::{CodedChunk, stripe_blocks};
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_model::chunk::request::Operation;
@@ -20,9 +20,9 @@ use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, GroupId, NameHash, NodeId, Priority};
 use keelhaul_mux::{Block, Lease};
-use keelhaul_queue::overloaded;
+use keelhaul_queue::{RequestContext, overloaded};
 use parking_lot::Mutex;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::client::StorageClient;
 use crate::coded::Pieces;
@@ -99,36 +99,89 @@ impl Destination {
         loop {
             let topology = self.storage.topology();
             let group = self.choose_group(&topology, priority, is_new_work && tries == 0)?;
-            let mut chunk = self.new_chunk(group, Scheme::Copies, origin);
-            grow(&mut chunk, &blocks);
-            let group = topology.group(chunk.group)?;
-            let nodes = topology.writers(group);
-            let step = scope.for_step().with_priority(priority);
-            if is_new_work && is_overloaded(&nodes, topology.quorum(), &step) {
+            let nodes = topology.writers(topology.group(group)?);
+            if is_new_work && is_overloaded(&nodes, topology.quorum(), &scope.context, priority) {
                 return Err(overloaded("storage"));
             }
-            let append =
-                append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch, None)));
-            let seals = nodes.into_iter().map(|node| {
-                let (step, append, blocks) = (step.clone(), append.clone(), blocks.clone());
-                (node.clone(), async move { node.append(&step, append, blocks, None).await })
-            });
-            let rule = SealRule { group, quorum: topology.quorum(), late_timeout: STALL };
-            let Err(error) = self.storage.seal(rule, seals).await else {
+            let offer =
+                |group, nodes| self.offer((&topology, group, nodes), origin, &blocks, priority);
+            let written = match priority {
+                Priority::Small => self.hedged(&topology, pin!(offer(group, nodes)), offer).await,
+                _ => Box::pin(offer(group, nodes)).await,
+            };
+            let Err(error) = written else {
                 shared.rewrites.earn();
-                return Ok(chunk);
+                return written;
             };
             tries += 1;
             // A new map makes many writes fail at once, and is no sign of overload.
             let is_stale = error.kind == ErrorKind::StaleEpoch;
             let is_allowed = || is_stale || shared.rewrites.try_spend();
             if tries == MAX_TRIES || scope.context.is_expired() || !is_allowed() {
-                return Err(topology.explain(chunk.group, error));
+                return Err(topology.explain(group, error));
             }
             if is_stale {
                 Box::pin(self.storage.await_map_after(topology.map.epoch)).await;
             }
             shared.metrics.rewrites.inc();
+        }
+    }
+
+    /// Sends a new chunk to `nodes` of one group.
+    async fn offer(
+        &self,
+        (topology, group, nodes): (&Topology, GroupId, Vec<Arc<Node>>),
+        origin: BlockPosition,
+        blocks: &[Block],
+        priority: Priority,
+    ) -> Result<Chunk, Error> {
+        let mut chunk = self.new_chunk(group, Scheme::Copies, origin);
+        grow(&mut chunk, blocks);
+        let (group, step) =
+            (topology.group(group)?, self.storage.scope.for_step().with_priority(priority));
+        let append = append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch, None)));
+        let seals = nodes.into_iter().map(|node| {
+            let (step, append, blocks) = (step.clone(), append.clone(), blocks.to_vec());
+            (node.clone(), async move { node.append(&step, append, blocks, None).await })
+        });
+        let rule = SealRule { group, quorum: topology.quorum(), late_timeout: STALL };
+        self.storage.seal(rule, seals).await.map(|()| chunk)
+    }
+
+    /// Waits for the `first` offer. If that is late, it makes another to a group that can do without the late
+    /// nodes, and takes whichever succeeds. The other chunk is never named, and so is collected.
+    async fn hedged<F: Future<Output = Result<Chunk, Error>>>(
+        &self,
+        topology: &Topology,
+        mut first: Pin<&mut F>,
+        offer: impl Fn(GroupId, Vec<Arc<Node>>) -> F,
+    ) -> Result<Chunk, Error> {
+        let (StorageClient { shared, scope, .. }, began) = (&self.storage, Instant::now());
+        let hedging = &shared.write_hedging;
+        let (late, group) = loop {
+            if let Ok(written) = timeout(hedging.delay(), &mut first).await {
+                return written.inspect(|_| hedging.record(began.elapsed()));
+            }
+            let late = scope.waits.nodes();
+            if let Some(group) = topology.choose_group_without(&late).filter(|_| hedging.permits())
+            {
+                break (late, group);
+            }
+        };
+        shared.metrics.hedged_writes.inc();
+        let second = Box::pin(offer(group, topology.writers(topology.group(group)?)));
+        match select(first, second).await {
+            Either::Left((Ok(chunk), _)) => {
+                hedging.record(began.elapsed());
+                Ok(chunk)
+            }
+            Either::Right((Ok(chunk), _)) => {
+                let late = late.into_iter().filter_map(|id| topology.node(id).ok());
+                late.for_each(|node| node.seals.was_late(Instant::now()));
+                Ok(chunk)
+            }
+            Either::Left((Err(_), second)) => second.await,
+            Either::Right((Err(_), first)) => first.await,
         }
     }
 
@@ -178,8 +231,14 @@ impl Destination {
 
 /// Whether a small write would have to wait in a standing queue to reach its quorum. One slow node
 /// does not make it so, since the others are enough (P5.e).
-fn is_overloaded(nodes: &[Arc<Node>], quorum: usize, scope: &RequestScope) -> bool {
-    let overloaded = nodes.iter().filter(|node| node.write_queue.is_overloaded(&scope.context));
+fn is_overloaded(
+    nodes: &[Arc<Node>],
+    quorum: usize,
+    context: &RequestContext,
+    priority: Priority,
+) -> bool {
+    let context = &RequestContext { priority, ..*context };
+    let overloaded = nodes.iter().filter(|node| node.write_queue.is_overloaded(context));
     overloaded.count() > nodes.len().saturating_sub(quorum)
 }
 

@@ -42,6 +42,8 @@ const MAP_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
 /// A bulk read moves more, and is in less of a hurry.
 const BULK_HEDGE_FACTOR: u32 = 6;
+/// A write is late only if two of its three nodes are, and its hedge costs three syncs and a chunk to collect.
+const WRITE_HEDGE_FACTOR: u32 = 12;
 
 /// When every write fails, rewrites add a tenth to the load at most. The burst is enough for the
 /// writes that are in flight to a group when it fails.
@@ -103,6 +105,8 @@ pub(crate) struct Shared {
     pub(crate) guessing: Guessing,
     small_hedging: Hedging,
     bulk_hedging: Hedging,
+    /// For small chunks.
+    pub(crate) write_hedging: Hedging,
     /// For writing a chunk again, to another group.
     pub(crate) rewrites: RetryBudget,
     background_requests: Arc<Semaphore>,
@@ -134,6 +138,7 @@ impl StorageClient {
             guessing: Guessing::new(),
             small_hedging: Hedging::new(MIN_HEDGE_DELAY),
             bulk_hedging: Hedging::new(BULK_HEDGE_FACTOR * MIN_HEDGE_DELAY),
+            write_hedging: Hedging::new(WRITE_HEDGE_FACTOR * MIN_HEDGE_DELAY),
             rewrites: RetryBudget::new(WRITES_PER_REWRITE, REWRITE_BURST),
             background_requests: Arc::new(Semaphore::new(MAX_BACKGROUND_REQUESTS)),
             stripes,

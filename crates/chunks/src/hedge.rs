@@ -1,4 +1,4 @@
-//! When a read has taken long enough that another replica should be asked too.
+//! When a read or a small write has taken long enough that another replica, or another group, should be asked too.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const READS_PER_HEDGE: u32 = 20;
 /// Enough for the reads that are in flight to one node when it stops.
 const HEDGE_BURST: u32 = 64;
 
-/// The policy for one priority. Its figures cover all nodes, since a figure for each node would learn
+/// The policy for one kind of request. Its figures cover all nodes, since a figure for each node would learn
 /// to excuse a slow one.
 pub(crate) struct Hedging {
     min_delay: Duration,
@@ -29,7 +29,7 @@ impl Hedging {
         Self { min_delay, latency: Mutex::default(), budget }
     }
 
-    /// Notes a successful read.
+    /// Notes a success.
     pub(crate) fn record(&self, took: Duration) {
         self.latency.lock().record(took);
         self.budget.earn();

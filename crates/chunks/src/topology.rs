@@ -23,6 +23,9 @@ const MAX_DRAWS: usize = 32;
 /// One node in ten that is down leaves one coded group in ten healthy.
 const MAX_CODED_DRAWS: usize = 128;
 
+/// So many are compared for a write that is late. It looks again for as long as it waits.
+const HEDGE_DRAWS: usize = 8;
+
 /// A small object leaves its home if a member has twice the writes under way of another group's, and so many
 /// more. Fewer steers writes from a busy node sooner, and makes more guesses wrong.
 const HOME_SLACK: u32 = 4;
@@ -146,6 +149,18 @@ impl Topology {
         let lotteries = [&self.small, &self.copied];
         let best = self.choose_among(&lotteries[usize::from(!is_small)..], MAX_DRAWS);
         Ok(best.ok_or_else(|| not_in_map("a placement group".to_owned()))?.1)
+    }
+
+    /// Picks a group for a small chunk in which a quorum is neither `late` nor known to be unwell.
+    pub(crate) fn choose_group_without(&self, late: &[NodeId]) -> Option<GroupId> {
+        let now = Instant::now();
+        let is_well = |node: &&Arc<Node>| {
+            !late.contains(&node.id) && node.write_preference(now) == Preference::Good
+        };
+        let well =
+            |id: &GroupId| self.nodes(&self.map.groups[id.index()].members).filter(is_well).count();
+        let draws = (0..HEDGE_DRAWS).filter_map(|_| self.choose_group(true).ok());
+        draws.max_by_key(well).filter(|id| well(id) >= self.quorum())
     }
 
     /// The group that a name's small objects prefer, so that they can be [guessed](crate::guess).

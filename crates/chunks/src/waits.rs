@@ -16,6 +16,10 @@ impl Waits {
         self.0.lock().iter().min().copied()
     }
 
+    pub(crate) fn nodes(&self) -> Vec<NodeId> {
+        self.0.lock().iter().map(|(_, node)| *node).collect()
+    }
+
     /// Shows that the request waits for a node, until the result is dropped.
     pub(crate) fn call(&self, node: NodeId) -> Call<'_> {
         let call = (Instant::now(), node);
