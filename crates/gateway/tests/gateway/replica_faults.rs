@@ -96,6 +96,29 @@ async fn p1_c_one_copy_is_never_a_success() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn p5_e_a_small_put_goes_to_another_group_when_two_of_its_nodes_fall_silent() {
+    let (cluster, peer) = Cluster::start(Plan { storage_nodes: 5, ..Plan::default() }).await;
+    let map = cluster.catalog.map().await;
+    let put = async |body: &[u8]| {
+        peer.put("a", body).await.unwrap();
+        peer.expect("a", body).await;
+        map.groups[cluster.chunks("a").await[0].group.index()].members.clone()
+    };
+    // The name's second put need not be offered to the same group as its first.
+    eventually("a put is hedged", async || {
+        let (silent, before) =
+            (&put(b"first").await[..2], cluster.metric("hedged_writes_total").await);
+        let set = |state| silent.iter().for_each(|id| cluster.relays[id.0 as usize].set(state));
+        set(State::Paused);
+        let holders = put(b"second").await;
+        set(State::Running);
+        assert!(!silent.iter().all(|id| holders.contains(id)));
+        cluster.metric("hedged_writes_total").await > before
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn p5_e_new_chunks_avoid_a_paused_node_until_it_is_back() {
     let (cluster, peer) = Cluster::start(Plan { storage_nodes: 4, ..Plan::default() }).await;
     let map = cluster.catalog.map().await;

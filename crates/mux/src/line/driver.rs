@@ -18,11 +18,10 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use super::format::{Header, Kind, Outgoing};
-use super::room::Place;
+use super::room::Admission;
 use super::state::Event;
 use super::{Call, Shared};
 use crate::Loss;
-use crate::budget::Lease;
 use crate::config::PEER_GRACE;
 use crate::socket::Socket;
 
@@ -46,7 +45,7 @@ pub(super) struct Driver<M> {
     /// So many bytes at the start of that are decrypted already.
     kept_plaintext: usize,
     /// The wait for room for the next call.
-    stall: Option<(Header, BoxFuture<'static, (Place, Option<Lease>)>)>,
+    stall: Option<(Header, BoxFuture<'static, Admission>)>,
     /// What has been encrypted, and how much of that the kernel has taken.
     unsent: (Vec<u8>, usize),
     timer: Pin<Box<Sleep>>,

@@ -28,6 +28,9 @@ pub(super) struct Place {
     _charge: Option<Charge>,
 }
 
+/// A call's place, and the pages for its blocks.
+pub(super) type Admission = (Place, Option<Lease>);
+
 impl Room {
     pub(super) fn new(budget: &Budget, tenant: &str, places: u32) -> Arc<Self> {
         let [calls, answers] = [(); 2].map(|()| budget.account_of(tenant, Class::Small, None));
@@ -42,7 +45,7 @@ impl Room {
     }
 
     /// The place and the pages for a call, if they need no wait.
-    pub(super) fn try_admit(&self, header: Header) -> Option<(Place, Option<Lease>)> {
+    pub(super) fn try_admit(&self, header: Header) -> Option<Admission> {
         let place = match self.paid_place.clone().try_acquire_owned() {
             Ok(_permit) => Place { _permit, _charge: None },
             Err(_) => Place {
@@ -57,7 +60,7 @@ impl Room {
         Some((place, pages))
     }
 
-    pub(super) async fn admit(self: Arc<Self>, header: Header) -> (Place, Option<Lease>) {
+    pub(super) async fn admit(self: Arc<Self>, header: Header) -> Admission {
         let acquire = async |places: &Arc<Semaphore>| {
             places.clone().acquire_owned().await.expect("it is never closed")
         };

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::Answer;
 use super::format::{Field, HEADER_BYTES, Header, Incoming, Kind, Outgoing};
-use super::room::{Place, Room};
+use super::room::{Admission, Place, Room};
 use crate::budget::{Block, Lease};
 use crate::{Config, Error, Loss};
 
@@ -266,7 +266,7 @@ impl State {
         Ok(None)
     }
 
-    pub(super) fn admit(&mut self, header: Header, (place, pages): (Place, Option<Lease>)) {
+    pub(super) fn admit(&mut self, header: Header, (place, pages): Admission) {
         (self.incoming, self.is_stalled) =
             (Some((Incoming::new(header, pages), Some(place))), false);
     }

@@ -13,7 +13,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::protocol::Trial;
 use keelhaul_model::note::{HISTORY_KEY, History, Witness, WitnessList};
-use keelhaul_mux::Connection;
+use keelhaul_mux::Line;
 use prost::Message as _;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -33,7 +33,7 @@ const LONGEST: Duration = Duration::from_secs(1);
 const LINGER: Duration = Duration::from_secs(10);
 
 /// The dial of each witness, by its address, and when that began.
-type Dials = HashMap<String, (Instant, Shared<BoxFuture<'static, Option<Connection>>>)>;
+type Dials = HashMap<String, (Instant, Shared<BoxFuture<'static, Option<Line>>>)>;
 
 impl<E: Engine> Run<E> {
     /// Says for how long the trial has waited for a thread.
@@ -94,8 +94,7 @@ impl<E: Engine> Run<E> {
             lists.iter().flat_map(|list| &list.nodes).map(|node| (&node.address, node)),
         );
         dials.retain(|address, (began, dial)| {
-            let is_broken =
-                dial.peek().is_some_and(|it| !it.as_ref().is_some_and(Connection::is_usable));
+            let is_broken = dial.peek().is_some_and(|it| !it.as_ref().is_some_and(Line::is_usable));
             nodes.contains_key(address) && !(is_broken && began.elapsed() >= REDIAL)
         });
         let mut echoes = FuturesUnordered::new();
@@ -122,7 +121,7 @@ impl<E: Engine> Run<E> {
     }
 
     /// The dial goes on when the trial has ended.
-    fn dial_for_trials(&self, node: Witness) -> Shared<BoxFuture<'static, Option<Connection>>> {
+    fn dial_for_trials(&self, node: Witness) -> Shared<BoxFuture<'static, Option<Line>>> {
         let server = self.server.clone();
         let dial = tokio::spawn(async move { server.dial_witness(&node).await.ok() });
         dial.map(|it| it.ok().flatten()).boxed().shared()
