@@ -16,6 +16,7 @@ mod bundle;
 mod disks;
 mod entries;
 mod front;
+mod members;
 mod ranges;
 mod render;
 mod topology;
@@ -36,6 +37,7 @@ pub use bundle::write_bundles;
 pub(crate) use bundle::{ELSEWHERE, MACHINE};
 pub(crate) use front::pin_keys_to_their_tokens;
 pub use front::{add_next_pair, keys_path, remove_former_pairs};
+pub use members::add_members;
 pub use topology::{Machine, Node, PORTS_PER_NODE, Setting, Topology};
 
 /// The token in `client.toml` is for whoever holds the folder, and so its signing key as well. A

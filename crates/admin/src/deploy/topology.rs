@@ -129,7 +129,7 @@ impl Machine {
     }
 
     /// The same for all the ways to write its host.
-    fn plain_host(&self) -> String {
+    pub(super) fn plain_host(&self) -> String {
         let name = || self.host.trim_end_matches('.').to_lowercase();
         self.ip().map_or_else(name, |ip| ip.to_canonical().to_string())
     }

@@ -27,6 +27,14 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
+    let machines = match deploy::roster(&args.dir)? {
+        None => deploy::add_members(&args.topology)?,
+        Some(_) => Vec::new(),
+    };
+    if !machines.is_empty() {
+        let (file, machines) = (args.topology.display(), machines.join(", "));
+        say!("{file} had no catalog. It now has a shard with members on {machines}.");
+    }
     let mut topology: Topology = config::load(&args.topology, &[])?;
     args.set.iter().try_for_each(|setting| topology.set(setting))?;
     let last = deploy::roster(&args.dir)?.filter(|_| !args.new_catalog);
