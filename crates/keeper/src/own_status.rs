@@ -97,6 +97,13 @@ impl AuditProgress {
         *self.0.lock() = Some(Instant::now() + rest);
     }
 
+    /// The audit has got something done, beside whatever it may be resting from.
+    pub(crate) fn put_off(&self) {
+        if let Some(expected) = &mut *self.0.lock() {
+            *expected = Instant::now().max(*expected);
+        }
+    }
+
     pub(crate) fn expect_none(&self) {
         *self.0.lock() = None;
     }

@@ -71,6 +71,7 @@ impl Names {
         let query = Query {
             keys: vec![self.state_key.clone()],
             incidental: 1,
+            sieve: None,
             merge: Some(self.merge.clone()),
             ..Query::span(start.max(own.start), end.min(own.end), Some(limit as u32))
         };

@@ -20,7 +20,7 @@ use crate::map::routes::Range;
 use crate::map::{Maps, Options};
 use crate::moves::mover;
 use crate::shard::retry::Retry;
-use crate::transport::{Answer, AttemptContext, Proof, Query, ShardSet, Work};
+use crate::transport::{Answer, AttemptContext, Proof, Query, ShardSet, Sieve, Work};
 use crate::{Error, Result, format};
 
 /// How long a caller waits for a range's mover, before it takes that one for dead. Shorter stalls
@@ -231,11 +231,21 @@ impl Router {
 
     /// Reads from the start of `bounds`, stopping at the end of the range that holds it.
     pub(crate) async fn scan(&self, bounds: Bounds<'_>, retry: &mut Retry) -> Result<Scan> {
+        self.sift(bounds, None, retry).await
+    }
+
+    /// The same, with only the rows that pass `sieve`.
+    pub(crate) async fn sift(
+        &self,
+        bounds: Bounds<'_>,
+        sieve: Option<&Sieve>,
+        retry: &mut Retry,
+    ) -> Result<Scan> {
         let Bounds { space, from, until, limit } = bounds;
         let cut = |range: &Range| range.end.clone().filter(|end| until.is_none_or(|u| **end < *u));
         let query = |range: &Range| {
             let end = cut(range).as_deref().or(until).map_or(space.end(), |end| space.key(end));
-            Query::span(space.key(from), end, Some(limit as u32))
+            Query { sieve: sieve.cloned(), ..Query::span(space.key(from), end, Some(limit as u32)) }
         };
         let place = if Space::BY_POSITION.contains(&space) {
             Destination::At(from)

@@ -18,10 +18,13 @@ use crate::format::guard::Guard;
 use crate::format::keys::{self, Space};
 use crate::format::records::{GarbageRecord, Multipart, Progress};
 use crate::map::routes::Range;
+use crate::transport::Sieve;
 use crate::{Object, Referrer, Result};
 
 /// A pass waits a round trip for each page. The shard bounds a page's bytes.
 const PAGE_ROWS: usize = 1024;
+/// Few of these are sent, and each request carries the sieve.
+const SIFTED_ROWS: usize = 4096;
 
 /// What is left of a scan. The default is all of the catalog.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -151,6 +154,23 @@ impl Scanner<'_> {
             Ok(Reference { owner, layout: referrer.layout(value)? })
         };
         self.page(referrer.space(), cursor, parse).await
+    }
+
+    /// Those of the [references](Self::references) that pass `sieve`. The shard leaves out the others.
+    pub async fn references_through(
+        self,
+        sieve: &Sieve,
+        referrer: Referrer,
+        Cursor { from, until }: &Cursor,
+    ) -> Result<Page<Reference>> {
+        let (space, limit) = (referrer.space(), SIFTED_ROWS);
+        let bounds = Bounds { space, from, until: until.as_deref(), limit };
+        let scan = self.0.sift(bounds, Some(sieve), &mut self.0.retry()).await?;
+        let parse = |(at, value): &(Bytes, Bytes)| {
+            Ok(Reference { owner: keys::owner_at(at)?, layout: referrer.layout(value)? })
+        };
+        let next = scan.next.map(|from| Cursor { from, until: until.clone() });
+        Ok(Page { items: scan.rows.iter().map(parse).collect::<Result<_>>()?, next })
     }
 
     /// The garbage notes.

@@ -4,6 +4,7 @@
 
 pub mod recovery;
 pub mod remote;
+mod sieve;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use keelhaul_queue::{Client, RequestContext, Tenant};
 use prometheus_client::registry::Registry;
 pub use remote::protocol::{Proof, Query, Span};
 pub use remote::{Remote, Subscription};
+pub use sieve::Sieve;
 use tokio::time::Instant;
 
 use crate::evaluate::Clock;

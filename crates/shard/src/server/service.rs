@@ -381,7 +381,15 @@ impl<E: Engine> Run<E> {
         }
         let parts = queries.chunks(queries.len().div_ceil(THREADS_PER_BATCH).max(1)).map(|part| {
             let part = part.to_vec();
-            self.look_up(first, deadline, move |store, tier| store.query(tier, &part))
+            self.look_up(first, deadline, move |store, tier| {
+                let mut found = store.query(tier, &part)?;
+                for (found, query) in found.iter_mut().zip(&part) {
+                    if let Some(sieve) = &query.sieve {
+                        found.rows.retain(|row| sieve.passes_row(&row.key, &row.value));
+                    }
+                }
+                Ok(found)
+            })
         });
         let parts = join_all(parts).await.into_iter().collect::<Result<Vec<_>, _>>()?;
         Ok(parts.into_iter().flatten().collect())

@@ -19,7 +19,7 @@ use prost::Message;
 
 use crate::format::keys::folders_of;
 use crate::timers::{SILENT_AFTER, SUSPECT_AFTER};
-use crate::transport::Fault;
+use crate::transport::{Fault, Sieve};
 
 /// Several times the largest file or batch that is ever sent.
 const MAX_BODY_BYTES: usize = 64 << 20;
@@ -243,6 +243,9 @@ pub struct Query {
     /// change them, so the answer does not wait for [their notes](Proof::Usual).
     #[prost(uint64, tag = "3")]
     pub incidental: u64,
+    /// The span's rows that do not pass it are left out, though they count towards its limit.
+    #[prost(message, optional, tag = "20")]
+    pub sieve: Option<Sieve>,
     /// Only these of the span's keys are wanted, and in this order.
     #[prost(message, optional, tag = "4")]
     pub merge: Option<Merge>,

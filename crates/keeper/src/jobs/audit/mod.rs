@@ -12,18 +12,21 @@
 //! A chunk that was lost before any record named it would escape. So such a pass first
 //! [fences](keelhaul_catalog::Catalog::raise_audit_fence) the writes that are under way.
 //!
-//! Most starts [cannot have lost anything](crate::quorums), and need only the [`GroupAudit`].
+//! Most starts [cannot have lost anything](crate::quorums), and need only the [`GroupAudit`]. After the
+//! others, a pass looks only for the chunks of [the groups concerned](scope).
 
 mod findings;
 mod groups;
 mod pass;
 mod recount;
+mod scope;
 mod search;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use keelhaul_catalog::transport::Sieve;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use prost::Message;
 use tokio::time::{Instant, sleep};
@@ -73,8 +76,13 @@ impl Job for Audit {
         let incarnations =
             if events.is_empty() { BTreeMap::new() } else { incarnations(&map, &seen.survey) };
         let started = Instant::now();
-        let pass = Pass::new(keeper, follows_event, incarnations.clone());
-        pass.show_progress(seen.survey.fullest().iter().map(|it| it.chunks).sum());
+        let sieve = follows_event.then(|| scope::untouched(&seen.survey, &map));
+        let sieve = sieve.filter(Sieve::holds_any);
+        let fullest = seen.survey.fullest().into_iter();
+        let due = fullest.filter(|it| sieve.as_ref().is_none_or(|of| !of.holds(it.column.group())));
+        let chunks = due.map(|it| it.chunks).sum();
+        let pass = Pass::new(keeper, follows_event, incarnations.clone(), sieve);
+        pass.show_progress(chunks);
         drop(seen);
         let is_first = std::mem::take(&mut self.is_new);
         if is_first {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
+use keelhaul_catalog::transport::Sieve;
 use keelhaul_catalog::{Cursor, Page, Referrer};
 use keelhaul_model::chunk::{Chunk, Extent, Layout, Owner};
 use keelhaul_model::cluster::{AuditPlace, ClusterMap, KeySpan};
@@ -81,6 +82,8 @@ pub(super) struct Pass<'a> {
     /// By former leaders.
     earlier_chunks: u64,
     incarnations: BTreeMap<u32, u64>,
+    /// Holds back the chunks that it need not look for.
+    sieve: Option<Sieve>,
     pub(super) findings: Findings,
 }
 
@@ -90,6 +93,7 @@ impl<'a> Pass<'a> {
         keeper: &'a Keeper,
         follows_event: bool,
         incarnations: BTreeMap<u32, u64>,
+        sieve: Option<Sieve>,
     ) -> Self {
         let map = keeper.map();
         let follows_loss = map.keeper.lost_chunks + map.keeper.unreachable_chunks > 0;
@@ -113,6 +117,7 @@ impl<'a> Pass<'a> {
             incarnations,
             follows_event,
             follows_loss,
+            sieve,
             findings: Findings::default(),
         }
     }
@@ -230,6 +235,10 @@ impl<'a> Pass<'a> {
         }
     }
 
+    fn looks_for(&self, extent: &Extent) -> bool {
+        self.sieve.as_ref().is_none_or(|sieve| sieve.passes(extent))
+    }
+
     /// Rests for what remains of the time that `count` chunks are given.
     async fn keep_pace(&self, count: usize, started: Instant) {
         let is_urgent = self.follows_event || self.follows_loss || !self.findings.is_empty();
@@ -248,7 +257,7 @@ impl<'a> Pass<'a> {
             Ok(extents) => {
                 let reference =
                     |extent| Reference { owner: owner.clone(), is_current, root, extent };
-                Ok(extents.into_iter().map(reference).collect())
+                Ok(extents.into_iter().filter(|it| self.looks_for(it)).map(reference).collect())
             }
             Err(error) => match self.record_losses(std::slice::from_ref(manifest)).await? {
                 0 => Err(error.into()),
@@ -338,7 +347,7 @@ impl Records {
                     let _ = sender.feed(Scanned::Record(None)).await;
                 }
                 let (owner, is_current) = (Arc::new(owner), self.0 == Referrer::Object);
-                for extent in layout.extents {
+                for extent in layout.extents.into_iter().filter(|it| pass.looks_for(it)) {
                     let root = ChunkKey::of(&extent.chunk.unwrap_or_default());
                     let reference = Reference { owner: owner.clone(), is_current, root, extent };
                     let _ = sender.feed(Scanned::Record(Some(reference))).await;
@@ -351,7 +360,15 @@ impl Records {
     }
 
     async fn page(self, pass: &Pass<'_>, at: &Cursor) -> Result<Page<(Owner, Layout)>, Error> {
-        let Page { items, next } = pass.keeper.catalog.scanner().references(self.0, at).await?;
+        let scanner = pass.keeper.catalog.scanner();
+        let Page { items, next } = match &pass.sieve {
+            None => scanner.references(self.0, at).await?,
+            Some(sieve) => scanner.references_through(sieve, self.0, at).await?,
+        };
+        // Many pages may go by before a batch is full.
+        if items.is_empty() {
+            pass.keeper.audit_progress.put_off();
+        }
         Ok(Page { items: items.into_iter().map(|it| (it.owner, it.layout)).collect(), next })
     }
 }
