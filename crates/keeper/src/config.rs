@@ -69,6 +69,10 @@ pub struct Config {
     /// Default: 2,000.
     #[serde(default = "audit_rate")]
     pub audit_rate: NonZeroU32,
+    /// How long the leader works alone on a fast audit or on a pass of collection, before it leases key ranges to
+    /// the other keepers. Default: 1 second.
+    #[serde(default = "seconds::<1>")]
+    pub share_after: Time,
     /// The most that the sweep for orphans uses. It reads the catalog once for each 470,000 chunks
     /// per MB of this. Default and most: half of `node.memory`.
     #[serde(default)]

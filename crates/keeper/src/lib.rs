@@ -1,6 +1,6 @@
 //! The keeper: a cluster's background work, and the report on its health.
 //!
-//! One keeper leads and runs the jobs; any other stands by. A keeper has no disk and remembers
+//! One keeper leads and runs the jobs; the others stand by, and help with long passes. A keeper has no disk and remembers
 //! nothing that matters: each job works out what to do from the cluster map, the catalog and what
 //! the storage nodes hold, so a successor simply carries on.
 //!

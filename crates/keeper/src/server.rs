@@ -1,7 +1,8 @@
 //! Serves operators, through gateways. A stream with no body asks for the health report, and one
 //! with a body brings a roster. Its head is then the latest revocation that the operator's token has outlived.
 //!
-//! A gateway that greets it as it would another gateway asks for renewals instead (O-79).
+//! A gateway that greets it as it would another gateway asks for renewals instead (O-79). The leading keeper
+//! may bring [work](crew).
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use keelhaul_node::{Peer, Role, Shutdown};
 use prost::Message;
 use tokio::sync::Semaphore;
 
+use crate::jobs::crew;
 use crate::own_status::OwnStatus;
 use crate::{Keeper, Roster, report, roster};
 
@@ -28,7 +30,8 @@ const PARALLEL_REPORTS: usize = 4;
 pub(crate) async fn serve(keeper: &Arc<Keeper>, listener: TcpListener, shutdown: &Shutdown) {
     let Keeper { node, .. } = &**keeper;
     let (tls, budget) = (node.server_tls(), node.budget().clone());
-    let reporter = Reporter { keeper: keeper.clone(), turns: Semaphore::new(PARALLEL_REPORTS) };
+    let (turns, helper) = (Semaphore::new(PARALLEL_REPORTS), crew::Helper::default());
+    let reporter = Reporter { keeper: keeper.clone(), turns, helper };
     let server = Server { tls, budget, config: Default::default() };
     server.serve(listener, Arc::new(reporter), shutdown.cancelled()).await;
 }
@@ -36,12 +39,14 @@ pub(crate) async fn serve(keeper: &Arc<Keeper>, listener: TcpListener, shutdown:
 struct Reporter {
     keeper: Arc<Keeper>,
     turns: Semaphore,
+    helper: crew::Helper,
 }
 
 /// What a connection is for.
 enum Errand {
     Operators,
     Renewals,
+    Leases,
 }
 
 impl Service for Reporter {
@@ -49,9 +54,13 @@ impl Service for Reporter {
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Errand>, (Code, Bytes)> {
         match hello.certificate.as_ref().map(Peer::from_certificate) {
-            Some(Ok(Peer { role: Role::Gateway | Role::Keeper, name })) => Ok(Admitted {
+            Some(Ok(Peer { role: role @ (Role::Gateway | Role::Keeper), name })) => Ok(Admitted {
                 tenant: name,
-                session: if hello.payload == HELLO { Errand::Renewals } else { Errand::Operators },
+                session: match &hello.payload[..] {
+                    HELLO => Errand::Renewals,
+                    crew::HELLO if role == Role::Keeper => Errand::Leases,
+                    _ => Errand::Operators,
+                },
                 welcome: OwnStatus::of(&self.keeper).encode(),
             }),
             _ => Err(Error::new(ErrorKind::Forbidden, "for gateways and keepers").encode()),
@@ -63,11 +72,12 @@ impl Service for Reporter {
             match *errand {
                 Errand::Operators => self.answer(&head, &stream).await,
                 Errand::Renewals => self.renew(&head).await,
+                Errand::Leases => self.helper.serve(&self.keeper, &stream).await,
             }
         };
         let sent = tokio::select! {
             sent = answer => sent,
-            _ = stream.closed() => return,
+            _ = stream.closed(), if !matches!(*errand, Errand::Leases) => return,
         };
         let (code, answer) =
             sent.map_or_else(|error| error.encode(), |()| (Code::OK, Bytes::new()));

@@ -5,6 +5,7 @@
 mod btrfs;
 mod changes;
 mod collection;
+mod crew;
 mod domains;
 mod founding;
 mod late_commits;

@@ -1,18 +1,19 @@
-//! The jobs that work through the catalog: garbage notes, abandoned checkpoints, and old records.
+//! Works through the catalog's garbage notes, with the [`crew`] if there are many.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::mpsc;
 use futures::{SinkExt, StreamExt};
-use keelhaul_catalog::{Cursor, Garbage, Retention};
+use keelhaul_catalog::Garbage;
+use parking_lot::Mutex;
+use tokio::time::Instant;
 
-use super::{Job, Scan, rest_for, rest_for_waiting, time_to_read};
+use super::crew::{self, CollectWork, Outcome, PARALLEL_RANGES, Part, Shared, Work};
+use super::{Job, Scan, rest_for, rest_for_waiting};
 use crate::reclaim::{Condemned, NOTES_PER_COMMAND, PARALLEL_PROOFS};
 use crate::{Error, Keeper};
 
-/// More ends a pass sooner, and loads more shards at once.
-const PARALLEL_RANGES: usize = 16;
 /// Each range is scanned while this many of its batches are being condemned. Clients have many
 /// commands in flight when a shard is slow, so with only one the collector would fall behind them.
 const PARALLEL_BATCHES: usize = 4;
@@ -33,38 +34,100 @@ impl Job for Collect {
     const NAME: &str = "collect";
 
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        // A restore may yet be undone, and that would bring back versions that are garbage now.
-        if keeper.reclaimer().spares_orphans() {
+        let (grace, abandon_after) = (keeper.config.grace.0, keeper.config.abandon_after.0);
+        let [grace_ms, abandon_after_ms] =
+            [grace, abandon_after].map(|it| it.as_millis().try_into().unwrap_or(u64::MAX));
+        let pass = Pass::new(keeper, CollectWork { grace_ms, abandon_after_ms });
+        if pass.is_held() {
             return Ok(rest_for(Duration::ZERO));
         }
-        let parts = futures::stream::iter(keeper.catalog.scanner().cursors().await?);
-        let round = (keeper.map().groups.len() * CHUNKS_PER_GROUP).clamp(1, MAX_ROUND);
-        // The catalog works on one round while the disks work on the last.
-        let (condemned, to_delete) = mpsc::channel(round);
-        let proofs = parts.map(move |part| condemn(keeper, part, condemned.clone()));
-        let proofs = proofs.buffer_unordered(PARALLEL_RANGES).collect::<Vec<_>>();
-        let deletions = to_delete.chunks(round).for_each(async |chunks| {
-            let count = chunks.len() as u64;
-            keeper.reclaimer().delete(chunks).await;
-            keeper.metrics.collected_chunks.inc_by(count);
-        });
-        let (results, ()) = tokio::join!(proofs, deletions);
-        let left = results.into_iter().collect::<Result<Vec<_>, _>>()?;
-        if left.iter().any(|left| left.has_backlog) {
+        let parts = (0..).zip(keeper.catalog.scanner().cursors().await?).map(Part::new);
+        crew::share(keeper, &pass, parts.collect()).await;
+        let outcome = pass.end()?;
+        if outcome.has_backlog {
             return Ok(rest_for(Duration::ZERO));
         }
-        let wait = keeper.config.grace.0.min(keeper.config.abandon_after.0);
-        Ok(rest_for_waiting(wait, left.iter().map(|left| left.waiting).sum()))
+        Ok(rest_for_waiting(grace.min(abandon_after), outcome.waiting))
     }
 }
 
-/// What a pass left of one range's notes.
-#[derive(Default)]
-struct Left {
-    /// How many were not yet due.
-    waiting: u64,
-    /// Whether any were due.
-    has_backlog: bool,
+/// Does a stint of the leader's pass.
+pub(super) async fn help(
+    keeper: &Keeper,
+    work: CollectWork,
+    parts: Vec<Part>,
+    until: Instant,
+) -> Result<Outcome, Error> {
+    let pass = Pass::new(keeper, work);
+    let left = pass.work_on(parts, Some(until)).await;
+    Ok(Outcome { left, ..pass.end()? })
+}
+
+/// One pass over the garbage notes.
+struct Pass<'a> {
+    keeper: &'a Keeper,
+    work: CollectWork,
+    outcome: Mutex<Outcome>,
+    /// A range that fails is left for the next pass.
+    failure: Mutex<Option<Error>>,
+}
+
+impl<'a> Pass<'a> {
+    fn new(keeper: &'a Keeper, work: CollectWork) -> Self {
+        Self { keeper, work, outcome: Mutex::default(), failure: Mutex::default() }
+    }
+
+    /// A restore may yet be undone, and that would bring back versions that are garbage now.
+    fn is_held(&self) -> bool {
+        self.keeper.reclaimer().spares_orphans()
+    }
+
+    fn end(self) -> Result<Outcome, Error> {
+        self.failure.into_inner().map_or(Ok(self.outcome.into_inner()), Err)
+    }
+
+    fn note(&self, waiting: u64, has_backlog: bool) {
+        let mut outcome = self.outcome.lock();
+        outcome.waiting += waiting;
+        outcome.has_backlog |= has_backlog;
+    }
+}
+
+impl Shared for Pass<'_> {
+    /// Each ends with a round of deletions.
+    const STINT: Duration = Duration::from_secs(5);
+
+    fn work(&self) -> Work {
+        Work::Collect(self.work)
+    }
+
+    async fn work_on(&self, parts: Vec<Part>, until: Option<Instant>) -> Vec<Part> {
+        if self.is_held() {
+            return Vec::new();
+        }
+        let keeper = self.keeper;
+        let round = (keeper.map().groups.len() * CHUNKS_PER_GROUP).clamp(1, MAX_ROUND);
+        // The catalog works on one round while the disks work on the last.
+        let (condemned, to_delete) = mpsc::channel(round);
+        let parts = futures::stream::iter(parts);
+        let proofs = parts.map(move |part| condemn(self, (part, until), condemned.clone()));
+        let proofs = proofs.buffer_unordered(PARALLEL_RANGES).collect::<Vec<_>>();
+        let deletions = async {
+            let mut rounds = to_delete.chunks(round);
+            while let Some(chunks) = rounds.next().await {
+                let count = chunks.len() as u64;
+                keeper.reclaimer().delete(chunks).await;
+                keeper.metrics.collected_chunks.inc_by(count);
+            }
+        };
+        let (results, ()) = tokio::join!(proofs, deletions);
+        let fail = |error| *self.failure.lock() = Some(error);
+        results.into_iter().filter_map(|rest| rest.map_err(fail).ok()?).collect()
+    }
+
+    fn take_in(&self, _: &[Part], outcome: &Outcome) {
+        self.note(outcome.waiting, outcome.has_backlog);
+    }
 }
 
 /// Notes that are due, and that are condemned together.
@@ -106,19 +169,19 @@ impl ByName {
     }
 
     /// Takes the lists that cannot grow any more.
-    fn take_finished(&mut self, scan: &Scan) -> Vec<Vec<Garbage>> {
-        let finished = self.lists.len().saturating_sub(usize::from(!scan.has_ended()));
+    fn take_finished(&mut self, has_ended: bool) -> Vec<Vec<Garbage>> {
+        let finished = self.lists.len().saturating_sub(usize::from(!has_ended));
         self.lists.drain(..finished).collect()
     }
 }
 
 /// Goes through one range's notes. A batch that fails does not keep the others waiting.
 async fn condemn(
-    keeper: &Keeper,
-    part: Cursor,
+    pass: &Pass<'_>,
+    part: (Part, Option<Instant>),
     mut condemned: mpsc::Sender<Condemned>,
-) -> Result<Left, Error> {
-    let (due, batches) = mpsc::channel(0);
+) -> Result<Option<Part>, Error> {
+    let (keeper, (due, batches)) = (pass.keeper, mpsc::channel(0));
     let mut proofs = batches.map(|batch| prove(keeper, batch)).buffer_unordered(PARALLEL_BATCHES);
     let forward = async {
         let mut result = Ok(());
@@ -131,25 +194,33 @@ async fn condemn(
         }
         result
     };
-    let (left, result) = tokio::join!(find_due(keeper, part, due), forward);
+    let (left, result) = tokio::join!(find_due(pass, part, due), forward);
     result.and(left)
 }
 
+/// Reads no page after `until`, and gives what is left of the part.
 async fn find_due(
-    keeper: &Keeper,
-    part: Cursor,
+    pass: &Pass<'_>,
+    (part, until): (Part, Option<Instant>),
     mut due: mpsc::Sender<Batch>,
-) -> Result<Left, Error> {
-    let (scanner, config) = (keeper.catalog.scanner(), &keeper.config);
-    let (mut scan, mut versions, mut waiting) = (Scan(Some(part)), Vec::new(), 0);
+) -> Result<Option<Part>, Error> {
+    let [grace, abandon_after] =
+        [pass.work.grace_ms, pass.work.abandon_after_ms].map(Duration::from_millis);
+    let (scanner, is_late) =
+        (pass.keeper.catalog.scanner(), || until.is_some_and(|it| Instant::now() >= it));
+    let (mut scan, mut versions, mut waiting) = (Scan(Some(part.cursor())), Vec::new(), 0);
     let (mut attempts, mut suspects) = (ByName::default(), ByName::default());
-    while let Some(notes) = scan.next(|at| async move { scanner.garbage(&at).await }).await? {
+    let mut has_ended = is_late();
+    while !has_ended
+        && let Some(notes) = scan.next(|at| async move { scanner.garbage(&at).await }).await?
+    {
+        has_ended = scan.has_ended() || is_late();
         let mut batches = Vec::new();
         for note in notes {
             // A version may have readers, and a suspect a writer.
             match (note.version, note.is_suspect) {
-                (Some(_), _) if note.age >= config.grace.0 => versions.push(note),
-                (None, true) if note.age >= config.abandon_after.0 => suspects.add(note),
+                (Some(_), _) if note.age >= grace => versions.push(note),
+                (None, true) if note.age >= abandon_after => suspects.add(note),
                 (None, false) => attempts.add(note),
                 _ => waiting += 1,
             }
@@ -157,16 +228,17 @@ async fn find_due(
                 batches.push(Batch::Versions(std::mem::take(&mut versions)));
             }
         }
-        if scan.has_ended() {
+        if has_ended {
             batches.push(Batch::Versions(std::mem::take(&mut versions)));
         }
-        batches.push(Batch::Attempts(attempts.take_finished(&scan)));
-        batches.push(Batch::Suspects(suspects.take_finished(&scan).concat()));
+        batches.push(Batch::Attempts(attempts.take_finished(has_ended)));
+        batches.push(Batch::Suspects(suspects.take_finished(has_ended).concat()));
         for batch in batches {
             let _ = due.feed(batch).await; // The receiver outlasts us.
         }
     }
-    Ok(Left { waiting, has_backlog: attempts.has_overflowed || suspects.has_overflowed })
+    pass.note(waiting, attempts.has_overflowed || suspects.has_overflowed);
+    Ok(scan.0.map(|cursor| Part::new((part.number, cursor))))
 }
 
 /// The chunks that can go, from each of the proofs that a batch needs.
@@ -179,61 +251,5 @@ async fn prove(keeper: &Keeper, batch: Batch) -> Vec<Result<Vec<Condemned>, Erro
             let proofs = names.map(async |notes| keeper.reclaimer().condemn_notes(&notes).await);
             proofs.buffer_unordered(PARALLEL_PROOFS).collect().await
         }
-    }
-}
-
-/// Gives up on uploads whose checkpoints have stopped changing, which makes them garbage.
-pub(super) struct Expire;
-
-impl Job for Expire {
-    const NAME: &str = "expire";
-
-    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        let (catalog, wait) = (&keeper.catalog, keeper.config.abandon_after.0);
-        let mut scan = Scan::start();
-        while let Some(page) =
-            scan.next(|at| async move { catalog.scanner().checkpoints(&at).await }).await?
-        {
-            for upload in &page {
-                if upload.age >= wait && catalog.collector().expire_checkpoint(upload).await? {
-                    keeper.metrics.expired_uploads.inc();
-                }
-            }
-        }
-        Ok(rest_for(wait))
-    }
-}
-
-/// Forgets the receipts, tombstones and fences that are no longer needed.
-pub(super) struct Purge;
-
-impl Job for Purge {
-    const NAME: &str = "purge";
-
-    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        let lasting = keeper.config.retention.0;
-        let brief = keeper.config.retry_window.0.min(lasting);
-        let chosen = keeper.config.forget_keys_after.map(|it| it.0);
-        let purged = keeper.catalog.purge_forgetting(Retention { brief, lasting }, chosen).await?;
-        keeper.metrics.purged_records.inc_by(purged.receipts + purged.tombstones + purged.fences);
-        keeper.metrics.old_records.set(purged.old as i64);
-        // Each pass reads them all, and a record that is purged late costs only its room.
-        let rest = rest_for_waiting(brief, purged.brief).max(rest_for(2 * brief));
-        Ok(rest.max(time_to_read(purged.lasting).min(rest_for(lasting))))
-    }
-}
-
-/// Removes the changes that feeds have kept for long enough.
-pub(super) struct TrimFeeds;
-
-impl Job for TrimFeeds {
-    const NAME: &str = "trim_feeds";
-
-    async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
-        /// A pass reads little more than it removes, so frequent ones only spread the work out.
-        const LONGEST_REST: Duration = Duration::from_secs(60);
-        let retention = keeper.config.feed_retention.0;
-        keeper.metrics.purged_records.inc_by(keeper.catalog.feeds().trim(retention).await?);
-        Ok(rest_for(retention).min(LONGEST_REST))
     }
 }

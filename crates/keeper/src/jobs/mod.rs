@@ -3,6 +3,7 @@
 mod archive;
 mod audit;
 mod collect;
+pub(crate) mod crew;
 mod dates;
 mod describe;
 mod expiry;
@@ -11,6 +12,7 @@ mod group_repair;
 mod health;
 mod mirrors;
 mod multipart;
+mod old_records;
 mod place;
 mod plan_basis;
 mod progress;
@@ -57,15 +59,15 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, reshard::Reshard),
         run(keeper, collect::Collect),
         run(keeper, grace::AnnounceGrace),
-        run(keeper, collect::Expire),
+        run(keeper, old_records::Expire),
         run(keeper, multipart::Multiparts),
-        run(keeper, collect::Purge),
+        run(keeper, old_records::Purge),
         run(keeper, dates::SkipDates),
         run(keeper, usage::Census),
         run(keeper, usage::Quotas),
         run(keeper, mirrors::Mirrors::default()),
         run(keeper, settings::FinishSettings::default()),
-        run(keeper, collect::TrimFeeds),
+        run(keeper, old_records::TrimFeeds),
         run(keeper, expiry::Expiry::default()),
         run(keeper, sweep::Sweep::default()),
     );

@@ -67,6 +67,8 @@ pub(super) struct Settings {
     pub(super) scrub_pause: Duration,
     /// A slow audit stands for that of a large cluster.
     pub(super) audit_rate: u32,
+    /// With no time, every pass over several ranges is shared among the keepers.
+    pub(super) share_after: Duration,
     pub(super) tuning: Tuning,
 }
 
@@ -162,6 +164,7 @@ impl Plan {
         plan.settings.cache_mib = dice.pick(&[Some(0), Some(0), Some(1), None]);
         plan.features = Feature::draw(&Feature::ALL, &mut dice.0);
         plan.faults.kinds.extend(Kind::GREY.into_iter().filter(|_| dice.0.f64() < 0.3));
+        plan.settings.share_after = dice.millis(&[0, 0, 1000]);
         plan
     }
 
@@ -231,6 +234,7 @@ impl Settings {
             retry_window: dice.millis(&[5000, 900_000]),
             scrub_pause: dice.millis(&[3000, 6000]),
             audit_rate: dice.pick(&[1, 2000]),
+            share_after: Duration::ZERO,
             tuning: Tuning {
                 heap_file_slots: dice.pick(&[64, 1024]),
                 first_segment_bytes: 64 << 10,

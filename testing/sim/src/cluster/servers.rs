@@ -164,6 +164,7 @@ fn keeper(
         feed_retention: Time(settings.retry_window),
         repair_rate: Some(Rate(100_000_000)),
         audit_rate: settings.audit_rate.try_into().expect("it is not zero"),
+        share_after: Time(settings.share_after),
         sweep_memory: None,
     }
 }

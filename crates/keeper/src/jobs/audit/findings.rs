@@ -8,6 +8,7 @@ use keelhaul_model::cluster::{ClusterMap, LostObject};
 use parking_lot::Mutex;
 use prost::Message;
 
+use crate::jobs::crew::Found;
 use crate::{Error, Keeper};
 
 /// Every node holds the cluster map, so each list of objects in it is bounded.
@@ -87,15 +88,40 @@ struct Counted {
     has_dropped_any: bool,
 }
 
+impl Counted {
+    fn add(&mut self, owner: &Owner, is_current: bool) {
+        *self.objects.entry((owner.bucket_id, owner.name.clone())).or_default() |= is_current;
+        if self.objects.len() > MAX_LISTED {
+            self.objects.pop_last();
+            self.has_dropped_any = true;
+        }
+    }
+}
+
 impl Tally {
     pub(super) fn add_chunk_of(&self, owner: &Owner, is_current: bool) {
         let mut counted = self.0.lock();
         counted.chunks += 1;
-        *counted.objects.entry((owner.bucket_id, owner.name.clone())).or_default() |= is_current;
-        if counted.objects.len() > MAX_LISTED {
-            counted.objects.pop_last();
-            counted.has_dropped_any = true;
+        counted.add(owner, is_current);
+    }
+
+    /// For the leader to [take in](Self::take_in).
+    pub(super) fn found(&self) -> Found {
+        let Counted { chunks, objects, has_dropped_any } = self.0.lock().clone();
+        let mut found = Found { chunks, has_dropped_any, ..Found::default() };
+        for ((bucket_id, name), is_current) in objects {
+            let list = if is_current { &mut found.current } else { &mut found.others };
+            list.push(Owner { bucket_id, name });
         }
+        found
+    }
+
+    pub(super) fn take_in(&self, found: &Found) {
+        let mut counted = self.0.lock();
+        counted.chunks += found.chunks;
+        counted.has_dropped_any |= found.has_dropped_any;
+        found.current.iter().for_each(|owner| counted.add(owner, true));
+        found.others.iter().for_each(|owner| counted.add(owner, false));
     }
 
     fn chunks(&self) -> u64 {

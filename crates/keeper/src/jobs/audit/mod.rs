@@ -21,6 +21,7 @@ mod pass;
 mod recount;
 mod scope;
 mod search;
+mod share;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -33,6 +34,7 @@ use tokio::time::{Instant, sleep};
 
 pub(super) use self::groups::GroupAudit;
 use self::pass::Pass;
+pub(super) use self::share::help;
 use super::watch::Observations;
 use super::{Job, pause_point};
 use crate::survey::Survey;

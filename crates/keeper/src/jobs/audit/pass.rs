@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::channel::mpsc;
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep};
 use super::findings::Findings;
 use super::persist;
 use super::search::{self, Presence};
+use crate::jobs::crew::{self, AuditWork, PARALLEL_RANGES, Part};
 use crate::own_status::PassProgress;
 use crate::reclaim::PARALLEL_PROOFS;
 use crate::status::WorkKind;
@@ -27,9 +28,6 @@ use crate::{Error, Keeper};
 
 /// An urgent pass may go this many times as fast as `audit_rate`.
 const URGENT_SPEED_UP: f64 = 100.0;
-
-/// Each has one read under way, so clients never wait behind more than that.
-const PARALLEL_RANGES: usize = 16;
 
 /// A batch fills about one request to each storage node, up to this many chunks. A pass holds two
 /// batches: about 10 MiB, and another 32 MiB if every name is as long as names can be.
@@ -47,7 +45,7 @@ enum Scanned {
     /// `None` is a record that names no chunk.
     Record(Option<Reference>),
     /// The scan with this number has handed on everything before the cursor, or all that it had.
-    Reached(usize, Option<Cursor>),
+    Reached(u32, Option<Cursor>),
 }
 
 /// How far the checks have got.
@@ -55,7 +53,7 @@ enum Scanned {
 struct Place {
     kinds_done: u32,
     /// What is left of each scan of the next kind, by its number, once those have begun.
-    scans: Option<BTreeMap<usize, Cursor>>,
+    scans: Option<BTreeMap<u32, Cursor>>,
 }
 
 /// A chunk that a record names, directly or through manifests.
@@ -69,7 +67,9 @@ struct Reference {
 }
 
 pub(super) struct Pass<'a> {
-    keeper: &'a Keeper,
+    pub(super) keeper: &'a Keeper,
+    /// It is only a stint of the leader's pass, and this keeper's status does not show it.
+    is_leased: bool,
     /// Something has happened that could have lost chunks.
     pub(super) follows_event: bool,
     /// The map listed lost or unreachable chunks when this pass began.
@@ -79,11 +79,11 @@ pub(super) struct Pass<'a> {
     /// See [`Pass::hurry`].
     hurries: AtomicBool,
     place: Mutex<Place>,
-    /// By former leaders.
-    earlier_chunks: u64,
+    /// By former leaders and other keepers too.
+    checked_chunks: AtomicU64,
     incarnations: BTreeMap<u32, u64>,
     /// Holds back the chunks that it need not look for.
-    sieve: Option<Sieve>,
+    pub(super) sieve: Option<Sieve>,
     pub(super) findings: Findings,
 }
 
@@ -106,17 +106,37 @@ impl<'a> Pass<'a> {
         let earlier_chunks = saved.as_ref().map_or(0, |it| it.checked_chunks);
         let place = saved.map(|AuditPlace { kinds_done, remaining, .. }| Place {
             kinds_done,
-            scans: Some(remaining.into_iter().map(Cursor::from).enumerate().collect()),
+            scans: Some((0..).zip(remaining.into_iter().map(Cursor::from)).collect()),
         });
         Self {
             keeper,
             is_resumed: place.is_some(),
             place: Mutex::new(place.unwrap_or_default()),
-            earlier_chunks,
+            is_leased: false,
+            checked_chunks: earlier_chunks.into(),
             hurries: false.into(),
             incarnations,
             follows_event,
             follows_loss,
+            sieve,
+            findings: Findings::default(),
+        }
+    }
+
+    /// The `parts` of an urgent pass that the leader has leased to this keeper.
+    pub(super) fn leased(keeper: &'a Keeper, work: AuditWork, parts: &[Part]) -> Self {
+        let AuditWork { kinds_done, sieve, follows_event } = work;
+        let scans = Some(parts.iter().map(|it| (it.number, it.cursor())).collect());
+        Self {
+            keeper,
+            is_leased: true,
+            follows_event,
+            follows_loss: !follows_event,
+            is_resumed: false,
+            hurries: false.into(),
+            place: Mutex::new(Place { kinds_done, scans }),
+            checked_chunks: 0.into(),
+            incarnations: BTreeMap::new(),
             sieve,
             findings: Findings::default(),
         }
@@ -129,7 +149,7 @@ impl<'a> Pass<'a> {
         } else {
             WorkKind::RoutineAudit
         };
-        let (began, checked_chunks) = (Instant::now(), self.earlier_chunks);
+        let (began, checked_chunks) = (Instant::now(), self.checked_chunks());
         *self.keeper.pass_progress.lock() =
             Some(PassProgress { kind, began, checked_chunks, chunks });
     }
@@ -156,16 +176,38 @@ impl<'a> Pass<'a> {
         if self.follows_event {
             persist(|| self.keeper.catalog.raise_audit_fence(map)).await;
         }
-        // In the order in which a chunk can move, so that one which moves meanwhile is still seen.
-        let kinds = Referrer::ALL
-            .into_iter()
-            .filter(|it| it.needs_chunks())
-            .map(Records)
-            .collect::<Vec<_>>();
-        let kinds_done = self.place.lock().kinds_done;
-        for (kinds_done, records) in (1..).zip(kinds).skip(kinds_done as usize) {
-            self.audit(records).await;
-            *self.place.lock() = Place { kinds_done, scans: None };
+        while self.records().is_some() {
+            let parts = self.parts().await;
+            if self.follows_event || self.follows_loss {
+                crew::share(self.keeper, self, parts).await;
+            } else {
+                self.audit(parts, None).await;
+            }
+            let mut place = self.place.lock();
+            assert!(place.scans.iter().all(BTreeMap::is_empty), "a range has not been audited");
+            *place = Place { kinds_done: place.kinds_done + 1, scans: None };
+        }
+    }
+
+    pub(super) fn kinds_done(&self) -> u32 {
+        self.place.lock().kinds_done
+    }
+
+    /// Those that are next. They go in the order in which a chunk can move, so that one which moves meanwhile is
+    /// still seen.
+    fn records(&self) -> Option<Records> {
+        let mut kinds = Referrer::ALL.into_iter().filter(|it| it.needs_chunks());
+        kinds.nth(self.kinds_done() as usize).map(Records)
+    }
+
+    pub(super) fn checked_chunks(&self) -> u64 {
+        self.checked_chunks.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn count(&self, chunks: u64) {
+        self.checked_chunks.fetch_add(chunks, Ordering::Relaxed);
+        if let Some(progress) = self.keeper.pass_progress.lock().as_mut().filter(|_| !self.is_leased) {
+            progress.checked_chunks = self.checked_chunks();
         }
     }
 
@@ -174,27 +216,42 @@ impl<'a> Pass<'a> {
         let place = self.place.lock();
         let remaining = place.scans.as_ref()?.values().cloned().map(KeySpan::from).collect();
         let (incarnations, kinds_done) = (self.incarnations.clone(), place.kinds_done);
-        let checked_chunks = self.keeper.pass_progress.lock().map_or(0, |it| it.checked_chunks);
+        let checked_chunks = self.checked_chunks();
         let place = AuditPlace { incarnations, kinds_done, remaining, checked_chunks };
         self.findings.is_empty().then_some(place)
     }
 
-    async fn audit(&self, records: Records) {
+    /// What is left of the next kind of record.
+    async fn parts(&self) -> Vec<Part> {
         if self.place.lock().scans.is_none() {
             let mut ranges = persist(|| self.keeper.catalog.scanner().cursors()).await;
             // So that passes which are cut short do not all audit the same ranges.
             ranges.shuffle(&mut rand::rng());
-            self.place.lock().scans = Some(ranges.into_iter().enumerate().collect());
+            self.place.lock().scans = Some((0..).zip(ranges).collect());
         }
-        let ranges = self.place.lock().scans.clone().unwrap_or_default();
+        self.place.lock().scans.clone().into_iter().flatten().map(Part::new).collect()
+    }
+
+    /// Checks these parts of the next kind of record, but reads no page after `until`. Gives what is left of them.
+    pub(super) async fn audit(&self, parts: Vec<Part>, until: Option<Instant>) -> Vec<Part> {
+        let Some(records) = self.records() else { return parts };
+        let numbers = Vec::from_iter(parts.iter().map(|it| it.number));
         let nodes = self.keeper.map().storage_nodes.len();
         let batch = (nodes * CHUNKS_PER_FIND).clamp(1, MAX_BATCH);
         // The catalog works on one batch while the storage nodes work on the last.
         let (sender, references) = mpsc::channel(batch);
-        let scans = stream::iter(ranges).for_each_concurrent(PARALLEL_RANGES, move |range| {
-            records.scan(self, range, sender.clone())
-        });
-        tokio::join!(scans, references.chunks(batch).for_each(|batch| self.advance(batch)));
+        let scans = parts.into_iter().map(move |it| records.scan(self, it, until, sender.clone()));
+        let scans = stream::iter(Vec::from_iter(scans)).buffer_unordered(PARALLEL_RANGES).count();
+        let checks = async {
+            let mut batches = references.chunks(batch);
+            while let Some(batch) = batches.next().await {
+                self.advance(batch).await;
+            }
+        };
+        tokio::join!(scans, checks);
+        let place = self.place.lock();
+        let rest = |number| Some(Part::new((number, place.scans.as_ref()?.get(&number)?.clone())));
+        numbers.into_iter().filter_map(rest).collect()
     }
 
     async fn advance(&self, batch: Vec<Scanned>) {
@@ -207,8 +264,13 @@ impl<'a> Pass<'a> {
         }
         let moves_on = !(records.is_empty() || reached.is_empty());
         self.check(records).await;
-        let mut place = self.place.lock();
+        self.move_on(reached);
         self.hurries.fetch_and(!moves_on, Ordering::Relaxed);
+    }
+
+    /// Takes the numbers of some scans, each with what is left of it now.
+    pub(super) fn move_on(&self, reached: impl IntoIterator<Item = (u32, Option<Cursor>)>) {
+        let mut place = self.place.lock();
         let scans = place.scans.get_or_insert_default();
         for (number, next) in reached {
             scans.remove(&number);
@@ -223,9 +285,7 @@ impl<'a> Pass<'a> {
         let (manifests, data): (Vec<_>, _) =
             batch.into_iter().flatten().partition(|it| it.extent.depth > 0);
         persist(|| self.record_losses(&data)).await;
-        if let Some(progress) = &mut *self.keeper.pass_progress.lock() {
-            progress.checked_chunks += (data.len() + manifests.len()) as u64;
-        }
+        self.count((data.len() + manifests.len()) as u64);
         drop(data);
         self.keep_pace(count, started).await;
         for manifests in manifests.chunks(PARALLEL_MANIFESTS) {
@@ -246,7 +306,9 @@ impl<'a> Pass<'a> {
         let rate = f64::from(self.keeper.config.audit_rate.get()) * speed_up;
         let rest = Duration::from_secs_f64(count as f64 / rate).saturating_sub(started.elapsed());
         self.keeper.metrics.audited_chunks.inc_by(count as u64);
-        self.keeper.audit_progress.expect_after(rest);
+        if !self.is_leased {
+            self.keeper.audit_progress.expect_after(rest);
+        }
         sleep(rest).await;
     }
 
@@ -321,7 +383,9 @@ impl<'a> Pass<'a> {
 
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
-        *self.keeper.pass_progress.lock() = None;
+        if !self.is_leased {
+            *self.keeper.pass_progress.lock() = None;
+        }
     }
 }
 
@@ -336,11 +400,12 @@ impl Records {
     async fn scan(
         self,
         pass: &Pass<'_>,
-        (number, range): (usize, Cursor),
+        part: Part,
+        until: Option<Instant>,
         mut sender: mpsc::Sender<Scanned>,
     ) {
-        let mut next = Some(range);
-        while let Some(cursor) = next {
+        let (number, mut next) = (part.number, Some(part.cursor()));
+        while let Some(cursor) = next.filter(|_| until.is_none_or(|it| Instant::now() < it)) {
             let page = persist(|| self.page(pass, &cursor)).await;
             for (owner, layout) in page.items {
                 if layout.extents.is_empty() {
