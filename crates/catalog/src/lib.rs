@@ -55,6 +55,7 @@ pub use keelhaul_rules::{Error, evaluate, holds};
 pub use map::Options;
 pub use map::witnesses::{candidate_witnesses, neighbours_of, witnesses_of};
 pub use moves::Moves;
+pub use moves::gauge::{Load, Loads, Reading};
 pub use moves::mover::Step;
 pub use sample::Sample;
 pub use standing::trouble_of;

@@ -73,6 +73,17 @@ pub struct Config {
     /// the other keepers. Default: 1 second.
     #[serde(default = "seconds::<1>")]
     pub share_after: Time,
+    /// How often the shards' sizes and loads are measured, so that key ranges can be moved to even them out.
+    /// Default: 5 minutes.
+    #[serde(default = "seconds::<300>")]
+    pub balance_every: Time,
+    /// A shard whose objects' records take no more than this does not count as large. Default: 256 MiB.
+    #[serde(default = "balance_above")]
+    pub balance_above: Size,
+    /// A shard that takes no more writes a second than this, or four times as many reads, does not count as busy.
+    /// Default: 2,000.
+    #[serde(default = "balance_above_rate")]
+    pub balance_above_rate: u32,
     /// The most that the sweep for orphans uses. It reads the catalog once for each 470,000 chunks
     /// per MB of this. Default and most: half of `node.memory`.
     #[serde(default)]
@@ -100,6 +111,14 @@ impl Config {
 
 fn seconds<const COUNT: u64>() -> Time {
     Time::secs(COUNT)
+}
+
+fn balance_above() -> Size {
+    Size::mib(256)
+}
+
+fn balance_above_rate() -> u32 {
+    2000
 }
 
 fn yes() -> bool {

@@ -2,11 +2,16 @@
 //!
 //! `journal/moves-by-files.md` has the alternatives and the measurements.
 
+mod balance;
 mod copy;
+pub(crate) mod gauge;
 mod median;
 pub(crate) mod mover;
 mod plan;
 
+use keelhaul_model::ShardId;
+
+use self::gauge::{Load, Loads, Reading};
 use self::mover::{Mover, Step};
 use crate::client::router::Router;
 use crate::{Error, Result};
@@ -30,6 +35,18 @@ impl Moves<'_> {
     /// Puts the next move that the map's shards call for into the map. Says whether there is one.
     pub async fn plan(self) -> Result<bool> {
         plan::plan(self.0).await
+    }
+
+    /// Asks every shard how large and how busy its parts are.
+    pub async fn gauge(self) -> Result<Reading> {
+        let map = self.0.maps.latest().await;
+        gauge::read(self.0, &map).await
+    }
+
+    /// Like [`Self::plan`], for a move that evens out `loads`, to one of the shards that are `able`. A shard that has no more than
+    /// `least` counts as light, however little the others have.
+    pub async fn plan_by(self, loads: &Loads, least: Load, able: &[ShardId]) -> Result<bool> {
+        plan::even_out(self.0, loads, least, able).await
     }
 
     /// Fails with [`Error::Invalid`] if the destination of the move in this process's map is refused.

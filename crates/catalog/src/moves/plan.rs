@@ -1,13 +1,16 @@
 //! Chooses the next move: half of the heaviest range to a shard that has none, or a range off a
-//! shard that is to leave.
+//! shard that is to leave. When there is no such move, one may [even out](balance) what has been measured.
 
 use keelhaul_model::ShardId;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, RangeMove};
 
-use super::median::median;
+use super::balance::{self, Choice};
+use super::gauge::{Load, Loads};
+use super::median;
 use crate::Result;
 use crate::client::router::Router;
 use crate::map;
+use crate::map::routes::Range;
 
 pub(super) async fn plan(router: &Router) -> Result<bool> {
     let (maps, map) = (&router.maps, router.maps.latest().await);
@@ -22,11 +25,40 @@ pub(super) async fn plan(router: &Router) -> Result<bool> {
         partitions if partitions.len() > 1 => {
             Some(vec![partitions.start.midpoint(partitions.end) as u8])
         }
-        _ => median(router, &maps.plan(&map)?.ranges[index]).await?,
+        _ => median::cut(router, &maps.plan(&map)?.ranges[index], 0.5).await?,
     };
-    let Some(start) = start else { return Ok(false) };
+    begin(router, &map, index, start, destination).await
+}
 
-    // Finding the median takes a while, and only these parts of the map went into the choice.
+pub(super) async fn even_out(
+    router: &Router,
+    loads: &Loads,
+    least: Load,
+    able: &[ShardId],
+) -> Result<bool> {
+    let map = router.maps.latest().await;
+    let choice = balance::choose(&map, loads, least, able);
+    let Some(Choice { range, destination, piece, staying }) = choice else { return Ok(false) };
+    let mut start = Some(loads.0[piece].start.clone());
+    if let Some(share) = staying {
+        let Range { shard, epoch, .. } = &*router.maps.plan(&map)?.ranges[range].clone();
+        let (from, end) = (start.unwrap_or_default(), loads.0.get(piece + 1).map(|it| it.start.clone()));
+        start = median::cut(router, &Range::new(shard.clone(), from.into(), end, *epoch), share).await?;
+    }
+    begin(router, &map, range, start, destination).await
+}
+
+/// Puts a move into the map, if it has a `start`, and says whether the map has any.
+async fn begin(
+    router: &Router,
+    map: &ClusterMap,
+    range: usize,
+    start: Option<Vec<u8>>,
+    destination: ShardId,
+) -> Result<bool> {
+    let (maps, range) = (&router.maps, &map.ranges[range]);
+    let Some(start) = start else { return Ok(false) };
+    // Finding the cut takes a while, and only these parts of the map went into the choice.
     let mut next = ClusterMap::clone(&*maps.refresh().await?);
     if next.range_move.is_none() && (&next.ranges, &next.shards) == (&map.ranges, &map.shards) {
         let (source, epoch) = (Some(range.clone()), next.epoch.next());

@@ -56,7 +56,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, archive::Archive::new(observations.clone())),
         run(keeper, repair::Repair::new(observations)),
         run(keeper, health::Verdict),
-        run(keeper, reshard::Reshard),
+        run(keeper, reshard::Reshard::new()),
         run(keeper, collect::Collect),
         run(keeper, grace::AnnounceGrace),
         run(keeper, old_records::Expire),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
-use keelhaul_catalog::transport::remote::protocol::{Found, Query, Row, Span, Value};
+use keelhaul_catalog::transport::remote::protocol::{Found, Gauge, Query, Row, Span, Value};
 use keelhaul_mux::{ClientStream, ServerStream};
 use prost::Message;
 use rocksdb::checkpoint::Checkpoint;
@@ -159,6 +159,10 @@ impl RocksStore {
         let mut rows = self.db.raw_iterator_opt(options);
         rows.seek(start);
         match limit {
+            Some(0) => {
+                let bytes = self.db.get_approximate_sizes(&[rocksdb::Range::new(start, end)])[0];
+                found.gauge = Some(Gauge { bytes, ..Gauge::default() });
+            }
             Some(limit) => found.rows = take_rows(&mut rows, *limit as usize, *max_bytes),
             None => {
                 let own = self.memory.export_bytes() as u32;

@@ -24,6 +24,11 @@ pub struct Prefetched {
 }
 
 impl Prefetched {
+    /// Those that the commands read.
+    pub fn keys(&self) -> impl Iterator<Item = &Bytes> {
+        self.values.keys()
+    }
+
     /// Runs the rules once to learn which keys `commands` read. `get` must read from a store that
     /// has applied at least `index`.
     pub fn read<E>(

@@ -11,6 +11,7 @@ mod creation;
 mod docket;
 mod driver;
 mod growth;
+mod heat;
 mod link_check;
 mod metrics;
 mod neighbours;

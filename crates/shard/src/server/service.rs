@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::protocol::{
-    self, Found, Operation, Proof, Query, Read, Request, Response,
+    self, Found, Gauge, Operation, Proof, Query, Read, Request, Response,
 };
 use keelhaul_model::Term;
 use keelhaul_model::note::{HISTORY_KEY, Mark, Order};
@@ -186,7 +186,7 @@ impl<E: Engine> Run<E> {
     fn make_room(&self, request: &mut Request) -> Option<Charge> {
         let Some(Operation::Read(read)) = &mut request.operation else { return None };
         let spans = read.queries.iter_mut().filter_map(|query| query.span.as_mut());
-        let mut spans = Vec::from_iter(spans.filter(|span| span.limit.is_some()));
+        let mut spans = Vec::from_iter(spans.filter(|span| span.limit > Some(0)));
         if spans.is_empty() {
             return None;
         }
@@ -309,6 +309,7 @@ impl<E: Engine> Run<E> {
             Prefetched::read(&server.settings, &to_read, index, |key| store.get_from(tier, key))
         };
         let prefetched = self.look_up(Tier::Memory, deadline, prefetch).await?;
+        self.heat.add(prefetched.keys(), Gauge::READS_PER_WRITE);
         for file in prefetched.files.clone().into_iter().filter(|file| !file.is_empty()) {
             let check =
                 move |store: &E::Database, _| store.can_ingest(&file).map_err(ReadError::Disk);
@@ -342,6 +343,12 @@ impl<E: Engine> Run<E> {
             return Err(CallError::NotLeader.into());
         }
         let mut found = self.find(&read.queries, terms.deadline).await?;
+        for (found, query) in found.iter_mut().zip(&read.queries) {
+            self.heat.add(query.keys.iter(), 1);
+            if let Some((span, gauge)) = query.span.as_ref().zip(found.gauge.as_mut()) {
+                self.heat.read(&span.start, gauge);
+            }
+        }
         // This one is taken last, so it knows of every write that was read.
         let Status { is_all_confirmed, mut is_confirmed, last_unawaited, .. } = *self.status.read();
         let lacks_witnesses = status.mark.is_none() && terms.proof != Proof::None;

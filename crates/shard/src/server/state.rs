@@ -18,6 +18,7 @@ use super::docket::Docket;
 use super::metrics::Metrics;
 use super::notes::Notes;
 use super::peers::Peers;
+use super::heat::Heat;
 use super::reads::Reads;
 use super::subscribers::Subscribers;
 use super::tally::Tallies;
@@ -100,6 +101,7 @@ pub(super) struct Run<E: Engine> {
     pub(super) notes: Notes,
     pub(super) reads: Reads,
     pub(super) docket: Docket,
+    pub(super) heat: Heat,
     pub(super) subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
     pub(super) needs_new_log: AtomicBool,
@@ -150,6 +152,7 @@ impl<E: Engine> Run<E> {
             peers,
             reads: Reads::default(),
             docket: Docket::default(),
+            heat: Heat::default(),
             needs_new_log: AtomicBool::default(),
         }))
     }

@@ -69,6 +69,7 @@ pub(super) struct Settings {
     pub(super) audit_rate: u32,
     /// With no time, every pass over several ranges is shared among the keepers.
     pub(super) share_after: Duration,
+    pub(super) balance_every: Duration,
     pub(super) tuning: Tuning,
 }
 
@@ -165,6 +166,7 @@ impl Plan {
         plan.features = Feature::draw(&Feature::ALL, &mut dice.0);
         plan.faults.kinds.extend(Kind::GREY.into_iter().filter(|_| dice.0.f64() < 0.3));
         plan.settings.share_after = dice.millis(&[0, 0, 1000]);
+        plan.settings.balance_every = dice.millis(&[2000, 300_000]);
         plan
     }
 
@@ -235,6 +237,7 @@ impl Settings {
             scrub_pause: dice.millis(&[3000, 6000]),
             audit_rate: dice.pick(&[1, 2000]),
             share_after: Duration::ZERO,
+            balance_every: Duration::ZERO,
             tuning: Tuning {
                 heap_file_slots: dice.pick(&[64, 1024]),
                 first_segment_bytes: 64 << 10,

@@ -165,6 +165,9 @@ fn keeper(
         repair_rate: Some(Rate(100_000_000)),
         audit_rate: settings.audit_rate.try_into().expect("it is not zero"),
         share_after: Time(settings.share_after),
+        balance_every: Time(settings.balance_every),
+        balance_above: Size(1 << 10),
+        balance_above_rate: 2,
         sweep_memory: None,
     }
 }

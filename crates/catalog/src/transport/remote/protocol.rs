@@ -308,7 +308,7 @@ pub struct Span {
     /// The first key beyond it.
     #[prost(bytes = "bytes", tag = "2")]
     pub end: Bytes,
-    /// The most rows to return. With none, they are returned as a file.
+    /// The most rows to return. With none, they are returned as a file. With 0, the answer is a [`Gauge`].
     #[prost(uint32, optional, tag = "3")]
     pub limit: Option<u32>,
     /// The rows, or the file, end with the row that reaches this size, if the shard's own limit is not less.
@@ -444,6 +444,44 @@ pub struct Found {
     /// It is empty, since it would show an unconfirmed write. Ask again with [`Proof::Confirmed`].
     #[prost(bool, tag = "10")]
     pub is_withheld: bool,
+    /// If the span's limit was 0.
+    #[prost(message, optional, tag = "20")]
+    pub gauge: Option<Gauge>,
+}
+
+/// How large a span is, and how busy the [cell](Self::cell) in which it starts has been.
+#[derive(Clone, Copy, PartialEq, Message)]
+pub struct Gauge {
+    /// An estimate, which may leave out the latest writes.
+    #[prost(uint64, tag = "1")]
+    pub bytes: u64,
+    /// Of objects' records. A write counts as [several](Self::READS_PER_WRITE).
+    #[prost(uint64, tag = "2")]
+    pub reads: u64,
+    /// Random. Only counts that have the same can be compared.
+    #[prost(fixed64, tag = "3")]
+    pub counter: u64,
+}
+
+impl Gauge {
+    /// About how much more of a leader's time a write takes.
+    pub const READS_PER_WRITE: u64 = 4;
+    /// The most that a partition can have.
+    pub const LANES: usize = crate::format::placement::MAX_LANES as usize;
+
+    /// The number of the *cell* that has this position. That is one lane of one partition.
+    pub fn cell(position: &[u8]) -> usize {
+        let byte = |at| position.get(at).copied().map_or(0, usize::from);
+        byte(0) * Self::LANES + (byte(1) >> 4)
+    }
+
+    /// The first position of a cell.
+    pub fn start_of_cell(cell: usize) -> Vec<u8> {
+        match ((cell / Self::LANES) as u8, (cell % Self::LANES) as u8) {
+            (partition, 0) => vec![partition],
+            (partition, lane) => vec![partition, lane << 4],
+        }
+    }
 }
 
 /// A key's value, or its absence.

@@ -10,7 +10,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
-use keelhaul_catalog::transport::remote::protocol::{self, Found, Query, Row, Span, Value};
+use keelhaul_catalog::transport::remote::protocol::{self, Found, Gauge, Query, Row, Span, Value};
 use keelhaul_model::note::KeptNote;
 use keelhaul_mux::{ClientStream, ServerStream};
 use keelhaul_shard::engine::{
@@ -267,7 +267,10 @@ impl Contents {
         let rows =
             Vec::from_iter(rest.by_ref().take(limit.map_or(ROWS_PER_FILE, |it| it as usize)));
         let mut found = Found { next: rest.next().map(|row| row.key), ..Found::default() };
-        if limit.is_some() {
+        if *limit == Some(0) {
+            let sizes = self.keys.range::<Bytes, _>(start..end).map(|it| it.0.len() + it.1.len());
+            found.gauge = Some(Gauge { bytes: sizes.sum::<usize>() as u64, ..Gauge::default() });
+        } else if limit.is_some() {
             found.rows = rows;
         } else if !rows.is_empty() {
             found.file = Table { rows, ..Table::default() }.encode_to_vec().into();
