@@ -27,7 +27,11 @@ use crate::{body, clock, observe, policy, revoking, validate};
 /// How long a keeper may take over a report before the next is asked. Shorter would give up on
 /// reports that count the chunks of a damaged cluster.
 const KEEPER_TIMEOUT: Duration = Duration::from_secs(30);
-const MAX_REPORT_BYTES: usize = 2 << 20;
+/// As much as a client takes. That is the report of 20,000 storage nodes that are all down.
+const MAX_REPORT_BYTES: usize = 16 << 20;
+/// What is set aside for a report, and for each storage node in it.
+const REPORT_BYTES: u64 = 2 << 20;
+const REPORT_BYTES_PER_NODE: u64 = 512;
 const VIEW_WORKING_BYTES: u64 = 512 << 10;
 /// So much of a roster, or some 500 nodes, is paid for even if its request does not give its size.
 const USUAL_ROSTER_BYTES: usize = 64 << 10;
@@ -50,7 +54,9 @@ pub(crate) async fn status(call: Call<'_>) -> Answer {
             Err(_) => OwnReport::make(&call.gateway.catalog, "no keeper answers").await.to_json(),
         }
     };
-    body::send_report(call, (&call.gateway.memory.status, MAX_REPORT_BYTES as u64), async move {
+    let nodes = call.gateway.maps.borrow().storage_nodes.len() as u64;
+    let bytes = REPORT_BYTES + nodes * REPORT_BYTES_PER_NODE;
+    body::send_report(call, (&call.gateway.memory.status, bytes), async move {
         // A keeper makes few reports at a time. If it made those that nobody waits for, callers
         // that time out and ask again would keep it from ever answering in time.
         tokio::select! {

@@ -57,7 +57,7 @@ impl OwnMemory {
     pub(crate) fn set_aside(budget: &Budget, cache: Option<Size>) -> Option<Self> {
         let limit = budget.usage().limit;
         let lists = limit / 32;
-        // Two of the largest reports at once.
+        // Two reports at once, or one of a large cluster.
         let reports = (limit / 64).min(4 * MIB);
         // From one coded manifest at a time, to sixty.
         let manifests = (limit / 256).clamp(128 * KIB, 4 * MIB);

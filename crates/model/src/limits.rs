@@ -69,8 +69,8 @@ pub const SHORT_LEASE: std::time::Duration = std::time::Duration::from_secs(10);
 /// abandons a shard waits for this.
 pub const LONG_LEASE: std::time::Duration = std::time::Duration::from_secs(90);
 
-/// The largest roster, as JSON: enough for ten thousand nodes.
-pub const MAX_ROSTER_BYTES: usize = 1 << 20;
+/// The largest roster, as JSON: enough for fifty thousand nodes.
+pub const MAX_ROSTER_BYTES: usize = 8 << 20;
 
 /// How many names one tenant's buckets may ever have had (O-50). Each leaves a few rows in the catalog
 /// for good, so more lets a tenant take more room that no delete frees.
