@@ -19,10 +19,12 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, FetchFailure, Holding};
+use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::column::Holder;
-use keelhaul_model::{Epoch, ErrorKind, NodeId, now_ms};
+use keelhaul_model::{Epoch, ErrorKind, GroupId, NodeId, now_ms};
 use keelhaul_mux::Code;
 use prost::Message;
+use tokio::time::timeout;
 
 use super::{crash_point, describe, young_chunks};
 use crate::compare::Comparison;
@@ -36,6 +38,11 @@ const MAX_FETCH_ENCODED: usize = 7 << 10;
 const MAX_FETCH_BYTES: u64 = 16 << 20;
 /// For one member. The second keeps the sources busy while the first waits for its last sync.
 const PARALLEL_FETCHES: usize = 2;
+
+/// A move that has ended waits so long for others, since every node is told of each change of the map. Longer
+/// makes fewer changes, and leaves more time in which a second dead node would hold the move up.
+const GATHER_PER_NODE: Duration = Duration::from_millis(8);
+const MAX_GATHER: Duration = Duration::from_secs(15);
 
 pub(super) struct GroupRepair {
     pub(super) keeper: Arc<Keeper>,
@@ -307,6 +314,15 @@ impl GroupRepair {
     async fn retire_leavers(&self) -> Result<(), Error> {
         let GroupSurvey { number, group: surveyed, .. } = &self.group_survey;
         self.keeper.moved.lock().insert(*number, surveyed.epoch);
+        let map = self.keeper.map();
+        let is_under_way = |(id, it): (GroupId, &Group)| {
+            !it.leavers.is_empty() && self.keeper.moved.lock().get(&id) != Some(&it.epoch)
+        };
+        if map.groups_by_id().any(is_under_way) {
+            let time = (GATHER_PER_NODE * map.storage_nodes.len() as u32).min(MAX_GATHER);
+            let is_over = |map: &Arc<ClusterMap>| map.groups[number.index()] != *surveyed;
+            let _ = timeout(time, self.keeper.maps.clone().wait_for(is_over)).await;
+        }
         // Whoever next edits the map retires all that wait, so many moves end in few changes of the map.
         let retire = self.keeper.edit_map(|map| {
             for (&number, &epoch) in &*self.keeper.moved.lock() {
