@@ -99,7 +99,7 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
     Ok(next)
 }
 
-/// Gives each shard one range of whole partitions.
+/// Gives each shard one range of whole partitions. If there are too few of those, the keeper fills the last shards.
 pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
     (map.epoch, map.stamp) = (Epoch(1), rand::random());
     if map.shards.is_empty() {
@@ -110,12 +110,13 @@ pub(crate) fn complete(mut map: ClusterMap) -> ClusterMap {
         map.partitions = DEFAULT_PARTITIONS.max(shards);
     }
     if map.ranges.is_empty() {
+        let shards = shards.min(map.partitions);
         let range = |(index, shard): (u32, &Shard)| {
             let partition = (index.saturating_mul(map.partitions) / shards) as u8;
             let start = if index == 0 { Vec::new() } else { vec![partition] };
             KeyRange { start, shard: shard.id, epoch: Epoch(1) }
         };
-        map.ranges = (0..).zip(&map.shards).map(range).collect();
+        map.ranges = (0..shards).zip(&map.shards).map(range).collect();
     }
     map
 }

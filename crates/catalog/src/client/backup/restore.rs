@@ -9,7 +9,7 @@
 //! A restore gives every object a new version, so it begins each feed with a put of each object.
 //! The old entries would name versions that no longer exist, and objects that were lost.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io::{Read, Seek};
 
 use bytes::Bytes;
@@ -328,10 +328,37 @@ fn after_restore(
 
 /// Groups that have moved since the backup are found on their new nodes, as strays, and repaired.
 fn map_after_restore(mut map: ClusterMap, leap: u64) -> ClusterMap {
-    (map.ranges, map.range_move) = (Vec::new(), None);
+    // The same shards keep their ranges, which may have been evened out.
+    let owners = BTreeSet::from_iter(map.ranges.iter().map(|range| range.shard));
+    if !owners.into_iter().eq(map.shards.iter().map(|shard| shard.id)) {
+        map.ranges.clear();
+    }
+    map.range_move = None;
     let mut map = map::complete(map);
     (map.epoch, map.origin) = (Epoch(leap), leap);
     map.ranges.iter_mut().for_each(|range| range.epoch = Epoch(leap));
     map.groups.iter_mut().for_each(|group| group.epoch = Epoch(leap));
     map
+}
+
+#[cfg(test)]
+mod tests {
+    use keelhaul_model::ShardId;
+    use keelhaul_model::cluster::{KeyRange, Shard, Topology};
+
+    use super::*;
+
+    #[test]
+    fn a_cluster_that_has_grown_to_more_shards_than_partitions_can_be_restored() {
+        let starts = [&[][..], &[0, 9], &[1]];
+        let range = |(start, id): (&[u8], _)| KeyRange { start: start.into(), shard: ShardId(id), epoch: Epoch(1) };
+        let restored = |shards| {
+            let shards = (0..shards).map(|id| Shard { id: ShardId(id), ..Shard::default() }).collect();
+            let ranges = starts.into_iter().zip(0..).map(range).collect();
+            let map = Topology { partitions: 2, shards, ranges, ..Topology::default() };
+            Vec::from_iter(map_after_restore(map.into(), 7).ranges.iter().map(|it| it.start.clone()))
+        };
+        assert_eq!(restored(3), starts);
+        assert_eq!(restored(4), [&[][..], &[1]]);
+    }
 }
