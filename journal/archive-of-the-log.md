@@ -59,4 +59,3 @@ and the cluster is unhealthy until they end. At first only a witness's loss made
 
 - The archive is not signed, as successions were not. A signature needs a key that outlasts every member and that no storage node has.
 - A storage machine that is put back together with its memory keeps its shelf's id. Another node has those writes, and a snapshot comes within a day.
-- `recover` rebuilds shards one after another, once for its plan and once more after it has retired the nodes.

@@ -56,10 +56,12 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         stopped: Default::default(),
         backup: None,
         new_replica: Box::new(move || new_replica(&replicas)),
+        rebuilt: Default::default(),
         report: |line| note!("{line}"),
     };
 
     let resumed = resume(dir, &mut recovery, cluster.as_ref(), &wishes).await;
+    recovery.rebuilt = Default::default();
     let _ = fs::remove_dir_all(dir.join(REPLICAS));
     let (mut pending, retired) = resumed?;
     if pending.done == Stage::Salvaged {

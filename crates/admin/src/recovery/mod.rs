@@ -27,6 +27,7 @@ use tokio::time::Instant;
 pub use self::folder::{Wishes, recover};
 pub use self::load::Restraints;
 pub use self::plan::Plan;
+pub use self::rebuild::Rebuilt;
 use self::survey::{Errand, Survey};
 pub use crate::ledger::Ledger;
 use crate::ledger::Post;
@@ -50,6 +51,8 @@ pub struct Recovery {
     pub backup: Option<Backup<()>>,
     /// Makes an empty store, in which a shard can be rebuilt.
     pub new_replica: Box<dyn Fn() -> anyhow::Result<keelhaul_shard::Replica> + Send + Sync>,
+    /// It begins empty.
+    pub rebuilt: Rebuilt,
     /// Is told of each step, in a line for people.
     pub report: fn(&str),
 }

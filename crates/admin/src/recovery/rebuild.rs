@@ -10,7 +10,7 @@ use std::pin::pin;
 
 use anyhow::{Context, anyhow, ensure};
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use keelhaul_catalog::Tables;
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::Query;
@@ -19,10 +19,21 @@ use keelhaul_model::note::{Author, HISTORY_KEY, History, Logged, Mark, Note, Vol
 use keelhaul_node::Role;
 use keelhaul_shard::Replica;
 use keelhaul_shard::member::effects_of;
+use parking_lot::Mutex;
 use prost::Message;
 
 use super::Recovery;
 use super::survey::{Copy, Survey};
+
+/// Each takes two stores' memory.
+const PARALLEL_SHARDS: usize = 16;
+
+/// The shards that have been rebuilt whole, as for the plan. Each serves again while its book, the end of its notes,
+/// and the nodes that answer are the same.
+#[derive(Default)]
+pub struct Rebuilt(Mutex<BTreeMap<Basis, Copy>>);
+
+type Basis = (u64, Mark, Vec<String>);
 
 /// What a replay begins with.
 enum Base<'a> {
@@ -135,8 +146,8 @@ impl Recovery {
                 books.insert(note.book, noted);
             }
         }
-        let mut rebuilt = Vec::new();
-        for noted in books.into_values() {
+        let names = Vec::from_iter(nodes.iter().map(|it| it.account.name.clone()));
+        let rebuild = async |noted: Noted<'_>| {
             let copies = survey.copies.iter().filter(|it| is_used(it.0)).map(|it| it.1);
             let copies = Vec::from_iter(copies.filter(|it| {
                 of(&it.member) == generation
@@ -144,20 +155,30 @@ impl Recovery {
                     && it.author().is_same_creation(noted.author)
             }));
             let best = copies.iter().max_by_key(|it| it.tip);
-            if !best.is_some_and(|it| it.history.stop.is_none() && noted.is_had_by(it)) {
-                let copy = self.rebuild_one(&noted, generation, &nodes, &copies).await;
-                let copy = copy.with_context(|| {
-                    format!(
-                        "cannot rebuild shard {} from the archive; if a storage node keeps failing, name it with --abandon",
-                        noted.author.shard
-                    )
-                })?;
-                let is_better =
-                    |it: &Copy| noted.is_had_by(it) || best.is_none_or(|best| best.tip < it.tip);
-                rebuilt.extend(copy.filter(is_better));
+            if best.is_some_and(|it| it.history.stop.is_none() && noted.is_had_by(it)) {
+                return Ok(None);
             }
-        }
-        survey.rebuilt = rebuilt;
+            let basis = (noted.note.book, noted.end(), names.clone());
+            if let Some(copy) = self.rebuilt.0.lock().get(&basis) {
+                return Ok(Some(copy.clone()));
+            }
+            let copy = self.rebuild_one(&noted, generation, &nodes, &copies).await;
+            let copy = copy.with_context(|| {
+                format!(
+                    "cannot rebuild shard {} from the archive; if a storage node keeps failing, name it with --abandon",
+                    noted.author.shard
+                )
+            })?;
+            if let Some(whole) = copy.as_ref().filter(|it| noted.is_had_by(it)) {
+                self.rebuilt.0.lock().insert(basis, whole.clone());
+            }
+            let is_better =
+                |it: &Copy| noted.is_had_by(it) || best.is_none_or(|best| best.tip < it.tip);
+            anyhow::Ok(copy.filter(is_better))
+        };
+        let rebuilds = stream::iter(Vec::from_iter(books.into_values().map(rebuild)));
+        let rebuilt: Vec<_> = rebuilds.buffered(PARALLEL_SHARDS).try_collect().await?;
+        survey.rebuilt = rebuilt.into_iter().flatten().collect();
         Ok(())
     }
 

@@ -44,6 +44,7 @@ pub(super) struct Survey {
 }
 
 /// One member's copy of its shard.
+#[derive(Clone)]
 pub(super) struct Copy {
     pub(super) member: Visit,
     pub(super) history: History,

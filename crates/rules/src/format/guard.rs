@@ -220,7 +220,16 @@ impl Dates {
             return;
         }
         let first_ms = date_ms.saturating_sub(Self::REACH_MS);
-        self.spans.push(DateSpan { first_ms, last_ms: date_ms });
+        self.add(DateSpan { first_ms, last_ms: date_ms }, wall_ms);
+    }
+
+    /// Adds all the dates of `other`, in the same way.
+    pub fn include(&mut self, other: &Self, wall_ms: u64) {
+        other.spans.iter().for_each(|span| self.add(*span, wall_ms));
+    }
+
+    fn add(&mut self, span: DateSpan, wall_ms: u64) {
+        self.spans.push(span);
         DateSpan::merge(&mut self.spans);
 
         let proportion = |&index: &usize| {

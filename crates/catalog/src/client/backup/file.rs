@@ -9,7 +9,7 @@
 
 use std::io::{self, Read, Write};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use keelhaul_model::checksum::crc32c;
 use prost::Message;
 
@@ -40,6 +40,13 @@ pub(crate) struct Writer<W> {
     rows: u32,
 }
 
+impl Writer<Vec<u8>> {
+    /// For rows that are encoded on another thread, and [appended](Writer::append) to a file.
+    pub(crate) fn aside() -> Self {
+        Self { out: Vec::new(), rows: 0 }
+    }
+}
+
 impl<W: Write> Writer<W> {
     pub(crate) fn start(mut out: W) -> io::Result<Self> {
         out.write_all(&[&MAGIC[..], &FORMAT.to_be_bytes()].concat())?;
@@ -52,6 +59,20 @@ impl<W: Write> Writer<W> {
         self.out.write_all(&(row.len() as u32).to_be_bytes())?;
         self.out.write_all(&row)?;
         self.out.write_all(&(crc32c(&row) ^ self.rows).to_be_bytes())
+    }
+
+    /// Adds all the rows that a [`Writer::aside`] has been given.
+    pub(crate) fn append(&mut self, Writer { out: mut bytes, rows }: Writer<Vec<u8>>) -> io::Result<()> {
+        let mut rest = &mut bytes[..];
+        for own in 1..=rows {
+            let length = (&*rest).get_u32() as usize;
+            let checksum;
+            (checksum, rest) = rest[4 + length..].split_at_mut(4);
+            self.rows = self.rows.wrapping_add(1);
+            let renumbered = (&*checksum).get_u32() ^ own ^ self.rows;
+            checksum.copy_from_slice(&renumbered.to_be_bytes());
+        }
+        self.out.write_all(&bytes)
     }
 
     pub(crate) fn finish(mut self) -> io::Result<()> {

@@ -3,6 +3,7 @@
 //! A backup is no snapshot. Like a list, it has each name as it was at some moment while it ran.
 
 mod buckets;
+mod conversion;
 mod error;
 pub(crate) mod file;
 mod restore;
@@ -13,6 +14,7 @@ mod versions;
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -20,6 +22,7 @@ use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Restored};
 use keelhaul_model::{GroupId, now_ms};
+use tokio_util::task::AbortOnDropHandle;
 
 use self::buckets::Buckets;
 pub use self::error::BackupError;
@@ -40,8 +43,8 @@ use crate::{Error, Referrer, format};
 const BATCH_ROWS: usize = 1024;
 
 /// Counts the objects that a salvage or a restore has dealt with so far.
-#[derive(Debug, Default)]
-pub struct Progress(AtomicU64);
+#[derive(Clone, Debug, Default)]
+pub struct Progress(Arc<AtomicU64>);
 
 impl Progress {
     /// The count.
@@ -52,6 +55,12 @@ impl Progress {
     fn add(&self, objects: u64) {
         self.0.fetch_add(objects, Relaxed);
     }
+}
+
+/// Runs `work` as a task of its own, until it ends or this is dropped.
+async fn on_any_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
+    let ended = AbortOnDropHandle::new(tokio::spawn(work)).await;
+    ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
 }
 
 pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, BackupError> {

@@ -9,40 +9,35 @@
 //! A restore gives every object a new version, so it begins each feed with a put of each object.
 //! The old entries would name versions that no longer exist, and objects that were lost.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeSet;
 use std::io::{Read, Seek};
+use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::channel::mpsc;
 use futures::future::{join_all, try_join_all};
 use futures::{SinkExt, StreamExt};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::object::{ChangeKind, ObjectInfo};
-use keelhaul_model::{Epoch, Stamp, Version, now_ms};
+use keelhaul_model::{Epoch, Version, now_ms};
 
 use super::buckets::Buckets;
+use super::conversion::{Conversion, Rules, START_MS, is_by_position};
 use super::file::{Reader, Row};
-use super::restrictions::Retentions;
-use super::{BATCH_ROWS, Backup, BackupError, Progress};
+use super::{BATCH_ROWS, Backup, BackupError, Progress, on_any_thread};
+use crate::Error;
 use crate::format::commands::{Entry, Swap};
-use crate::format::footprint::Footprint;
 use crate::format::guard::{Dates, Guard, Restored};
-use crate::format::keys::{
-    self, DRAFT_MAP, LAST_BUCKET_ID, MAP_EPOCH, RESTORING, ROOT_GUARD, Space,
-};
-use crate::format::records::{Bucket, BucketState, Counter, FeedEntry, Kept, Receipt, Record};
-use crate::format::usage::{Sums, TallyKeys};
+use crate::format::keys::{DRAFT_MAP, LAST_BUCKET_ID, MAP_EPOCH, RESTORING, ROOT_GUARD, Space};
+use crate::format::records::Counter;
 use crate::map::routes::{Range, Routes};
 use crate::map::{self, Maps};
 use crate::transport::{MemberStatus, Query};
-use crate::{Error, Referrer, format};
 
 /// The dates up to the latest clock are refused, so a member that is ahead by more than this would
 /// have the gateways give out dates that are far from true.
 const CLOCK_TOLERANCE_MS: u64 = 60_000;
 const BATCH_BYTES: usize = 1 << 20;
-/// Where each range's time begins. It leaves room for the stamps of objects that are 100 years old.
-const START_MS: u64 = 100 * 365 * 86_400_000;
+/// A salvage has a few batches of one range in a row, and the others must not run dry meanwhile.
+const QUEUED_BATCHES: usize = 8;
 
 pub(crate) async fn restore(
     maps: &Maps,
@@ -68,13 +63,16 @@ pub(crate) async fn restore(
     let loading = Guard { floor: Version(leap), feed_origin: rand::random(), ..Guard::default() };
     try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &loading))).await?;
     file.rewind()?;
-    let (queues, batches): (Vec<_>, Vec<_>) =
-        routes.ranges.iter().map(|_| mpsc::channel(1)).unzip();
-    let loaders = routes.ranges.iter().zip(batches);
-    let loaders = loaders.map(|(range, batches)| load(maps, range, &loading, batches, progress));
-    let rows = successors.rows(Reader::start(file)?);
-    let dealer = deal(rows, &routes, queues, (&buckets, &retentions), leap, &mut past);
-    futures::try_join!(try_join_all(loaders), dealer)?;
+    let rules = Arc::new(Rules { buckets, retentions, leap });
+    let (queues, rows): (Vec<_>, Vec<_>) =
+        routes.ranges.iter().map(|_| mpsc::channel(QUEUED_BATCHES)).unzip();
+    let loaders = routes.ranges.iter().zip(rows).map(|(range, rows)| {
+        let conversion = Conversion::new(rules.clone(), range.start.clone(), past.clone());
+        load(maps, (range, &loading), conversion, rows, progress)
+    });
+    let dealer = deal(successors.rows(Reader::start(file)?), &routes, queues, &rules.buckets);
+    let (dates, ()) = futures::try_join!(try_join_all(loaders), dealer)?;
+    dates.iter().for_each(|it| past.include(it, now_ms()));
     let restored = Some(Restored { origin: map.origin, earlier_dates: past });
     let root_guard = Guard { restored, ..Guard::default() };
     let (epoch, floor) = (Epoch(leap), Version(leap));
@@ -142,188 +140,72 @@ async fn set_guard(maps: &Maps, range: &Range, guard: &Guard) -> Result<(), Erro
     }
 }
 
-/// Rows for one range, which are written together.
-#[derive(Default)]
-struct Batch {
-    writes: Vec<Entry>,
-    bytes: usize,
-    objects: u64,
-}
-
-/// Writes a range's batches in order. Later ones write some rows again, such as the end of a feed.
+/// Converts a range's rows while it writes those before them. Gives the dates that the range is to refuse.
 async fn load(
     maps: &Maps,
-    range: &Range,
-    loading: &Guard,
-    mut batches: mpsc::Receiver<Batch>,
+    (range, loading): (&Range, &Guard),
+    mut conversion: Conversion,
+    mut rows: mpsc::Receiver<Vec<Row>>,
     progress: &Progress,
-) -> Result<(), BackupError> {
-    let (key, mut guard) = (&range.guard_key, loading.clone());
-    while let Some(Batch { mut writes, objects, .. }) = batches.next().await {
-        let checks = vec![Entry::new(key.clone(), Some(&guard))];
-        guard.feed_origin = guard.feed_origin.wrapping_add(1);
-        writes.push(Entry::new(key.clone(), Some(&guard)));
-        if !range.shard.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await?
-            && range.shard.get(key.clone(), &mut maps.retry()).await?.as_ref() != Some(&guard)
-        {
-            return Err(BackupError::NotEmpty);
+) -> Result<Dates, BackupError> {
+    let (mut converted, mut batches) = mpsc::channel(0);
+    let convert = on_any_thread(async move {
+        // A queue is closed only if the other end has failed.
+        let _ = converted.feed((conversion.first_writes(), 0)).await;
+        while let Some(rows) = rows.next().await {
+            let _ = converted.feed(conversion.writes(rows)?).await;
         }
-        progress.add(objects);
-    }
-    Ok(())
+        let _ = converted.feed((conversion.last_writes(), 0)).await;
+        Ok(conversion.dates)
+    });
+    // In order, since later batches write some rows again, such as the end of a feed.
+    let write = async {
+        let (key, mut guard) = (&range.guard_key, loading.clone());
+        while let Some((writes, objects)) = batches.next().await {
+            for writes in writes.chunks(2 * BATCH_ROWS) {
+                let checks = vec![Entry::new(key.clone(), Some(&guard))];
+                guard.feed_origin = guard.feed_origin.wrapping_add(1);
+                let writes = [writes, &[Entry::new(key.clone(), Some(&guard))]].concat();
+                if !range.shard.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await?
+                    && range.shard.get(key.clone(), &mut maps.retry()).await?.as_ref() != Some(&guard)
+                {
+                    return Err(BackupError::NotEmpty);
+                }
+            }
+            progress.add(objects);
+        }
+        Ok(())
+    };
+    Ok(futures::try_join!(convert, write)?.0)
 }
 
-/// Gives each row to the queue of its range. A queue is closed only if its loader has failed.
-///
-/// Adds to `past` the dates of the records, in case every clock here is behind the gateways'.
+/// Gives each row to the queue of its range.
 async fn deal(
     rows: impl Iterator<Item = Result<Row, BackupError>>,
     routes: &Routes,
-    mut queues: Vec<mpsc::Sender<Batch>>,
-    (buckets, retentions): (&Buckets, &Retentions),
-    leap: u64,
-    past: &mut Dates,
+    mut queues: Vec<mpsc::Sender<Vec<Row>>>,
+    buckets: &Buckets,
 ) -> Result<(), BackupError> {
-    let mut batches = Vec::from_iter(queues.iter().map(|_| Batch::default()));
-    let mut tallies = vec![Sums::default(); queues.len()];
-    let mut feeds = NewFeeds { buckets, leap, ends: HashMap::new() };
-    for (queue, range) in queues.iter_mut().zip(&routes.ranges) {
-        let states =
-            buckets.states.iter().filter(|it| it.1.versioning.is_some() || it.1.is_closed());
-        let writes = Vec::from_iter(states.map(|(id, state)| {
-            let state = BucketState { feed_start: leap, feed_end: leap, ..*state };
-            Entry::new(keys::bucket_state(&range.start, *id), Some(&state))
-        }));
-        for writes in writes.chunks(BATCH_ROWS) {
-            let _ = queue.feed(Batch { writes: writes.into(), ..Batch::default() }).await;
-        }
-    }
+    let mut batches = vec![(Vec::new(), 0); queues.len()];
     let is_of_buckets = |row: &Row| Buckets::SPACES.iter().any(|it| row.key[0] == *it as u8);
     let others = rows.filter(|row| !row.as_ref().is_ok_and(is_of_buckets));
     for row in buckets.rows().into_iter().map(Ok).chain(others) {
-        let Row { key, value, age_ms } = row?;
-        let is_object = key[0] == Space::Object as u8;
+        let row = row?;
         // The first range is the root shard's, which has the buckets too.
-        let mut at = 0;
-        if Referrer::of_key(&key).is_some() || key[0] == Space::Receipt as u8 {
-            // Its bucket was lost, or was made and deleted while the backup ran.
-            let state = buckets.states.get(&keys::owner_at(&key[1..])?.bucket_id);
-            if state.is_none_or(|it| it.is_closed() && key[0] != Space::Receipt as u8) {
-                continue;
-            }
-            at = routes.ranges.partition_point(|range| *range.start <= key[1..]) - 1;
-        }
-        let Some(value) = after_restore(&key, &value, age_ms, leap, (buckets, retentions))? else {
-            continue;
-        };
-        if let Some(bucket_id) = Footprint::space_of(&key).and(keys::bucket_id_at(&key[1..])) {
-            tallies[at].add(bucket_id, Footprint::of(&key, Some(&value))?.usage);
-        }
-        let (batch, mut in_feed) = (&mut batches[at], Vec::new());
-        if is_object {
-            past.insert(format::decode::<Record>(&value)?.info.modified_ms, now_ms());
-            in_feed = feeds.append(&routes.ranges[at], &key, &value)?;
-            batch.objects += 1;
-        }
-        for entry in in_feed.into_iter().chain([Entry { key, value: Some(value) }]) {
-            batch.bytes += entry.key.len() + entry.value.as_ref().map_or(0, Bytes::len);
-            batch.writes.push(entry);
-        }
-        if batch.writes.len() >= BATCH_ROWS || batch.bytes >= BATCH_BYTES {
-            let _ = queues[at].feed(std::mem::take(batch)).await;
+        let position = if is_by_position(&row.key) { &row.key[1..] } else { &[] };
+        let at = routes.ranges.partition_point(|range| *range.start <= *position) - 1;
+        let (batch, bytes) = &mut batches[at];
+        // A feed has the name once more.
+        *bytes += 2 * row.key.len() + row.value.len();
+        batch.push(row);
+        if batch.len() >= 2 * BATCH_ROWS || *bytes >= BATCH_BYTES {
+            let _ = queues[at].feed(std::mem::take(&mut batches[at]).0).await;
         }
     }
-    for (queue, batch) in queues.iter_mut().zip(batches) {
+    for (queue, (batch, _)) in queues.iter_mut().zip(batches) {
         let _ = queue.feed(batch).await;
     }
-    for ((queue, range), sums) in queues.iter_mut().zip(&routes.ranges).zip(tallies) {
-        let rows =
-            sums.iter().flat_map(|(id, usage)| TallyKeys(&range.start).first_rows(id, usage));
-        for writes in Vec::from_iter(rows).chunks(BATCH_ROWS) {
-            let _ = queue.feed(Batch { writes: writes.into(), ..Batch::default() }).await;
-        }
-    }
     Ok(())
-}
-
-/// The feeds that a restore is writing.
-struct NewFeeds<'a> {
-    buckets: &'a Buckets,
-    leap: u64,
-    /// The next number in each log, by the key of its bucket's state.
-    ends: HashMap<Bytes, u64>,
-}
-
-impl NewFeeds<'_> {
-    /// The writes that add a restored object to its bucket's feed, if that has one.
-    fn append(&mut self, range: &Range, key: &[u8], record: &Bytes) -> Result<Vec<Entry>, Error> {
-        let owner = keys::owner_at(&key[1..])?;
-        let state = self.buckets.states[&owner.bucket_id];
-        if !state.has_feed {
-            return Ok(Vec::new());
-        }
-        let ObjectInfo { version, size, modified_ms, .. } = format::decode::<Record>(record)?.info;
-        let (name, kind) = (owner.name, ChangeKind::Put.into());
-        let (stamp_ms, version) = (Stamp(START_MS), Version(version));
-        let entry = FeedEntry { stamp_ms, name, kind, version, size, modified_ms };
-        let state_key = keys::bucket_state(&range.start, owner.bucket_id);
-        let end = self.ends.entry(state_key.clone()).or_insert(self.leap);
-        let entry_key = keys::feed_entry(&range.start, owner.bucket_id, *end);
-        *end += 1;
-        let (feed_start, feed_end) = (self.leap, *end);
-        let state = BucketState { feed_start, feed_end, ..state };
-        Ok(vec![Entry::new(entry_key, Some(&entry)), Entry::new(state_key, Some(&state))])
-    }
-}
-
-/// What to store for a row, if anything.
-fn after_restore(
-    key: &[u8],
-    value: &Bytes,
-    age_ms: u64,
-    leap: u64,
-    (buckets, retentions): (&Buckets, &Retentions),
-) -> Result<Option<Bytes>, Error> {
-    let stamp_ms = Stamp(START_MS.saturating_sub(age_ms));
-    if key[0] == Space::Object as u8 {
-        let mut record: Record = format::decode(value)?;
-        retentions.extend(key, &mut record.info)?;
-        if buckets.states[&keys::owner_at(&key[1..])?.bucket_id].versioning.is_some() {
-            record.info.renumber(leap);
-        }
-        (record.info.version, record.stamp_ms) = (leap, stamp_ms);
-        Ok(Some(format::encode(&record)))
-    } else if key[0] == Space::Kept as u8 {
-        let mut kept: Kept = format::decode(value)?;
-        retentions.extend(key, &mut kept.record.info)?;
-        if let Some(replaced) = &mut kept.replaced {
-            let current_for_ms = replaced.stamp_ms.0.saturating_sub(kept.record.stamp_ms.0);
-            replaced.stamp_ms =
-                Stamp(START_MS.saturating_sub(age_ms.saturating_sub(current_for_ms)));
-        }
-        kept.record.stamp_ms = stamp_ms;
-        if kept.replaced.is_none() {
-            kept.record.info.renumber(leap);
-        }
-        Ok(Some(format::encode(&kept)))
-    } else if key[0] == Space::Receipt as u8 || key[0] == Space::BucketReceipt as u8 {
-        // The time of the root's own rows begins anew, so a bucket's receipt is kept for its whole term.
-        let stamp_ms = if key[0] == Space::Receipt as u8 { stamp_ms } else { Stamp(0) };
-        let receipt = Receipt { stamp_ms, ..format::decode(value)? };
-        // A reservation would vouch that its key has no result, and that may have been lost.
-        Ok((!receipt.is_reservation()).then(|| format::encode(&receipt)))
-    } else if key[0] == Space::Bucket as u8 {
-        // A delete that was under way has failed. The new ranges know of no generation but 0.
-        // And the new root has another clock, by which no old stamp can be read.
-        let old = format::decode(value)?;
-        Ok(Some(format::encode(&Bucket { deleter: None, generation: 0, refused_ms: None, ..old })))
-    } else if key[0] == Space::FormerBucket as u8 {
-        Ok(Some(format::encode(&Bucket { refused_ms: None, ..format::decode(value)? })))
-    } else if Buckets::SPACES.iter().chain([&Space::Shared]).any(|it| key[0] == *it as u8) {
-        Ok(Some(value.clone()))
-    } else {
-        Ok(None)
-    }
 }
 
 /// Groups that have moved since the backup are found on their new nodes, as strays, and repaired.

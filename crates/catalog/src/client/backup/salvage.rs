@@ -11,15 +11,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use keelhaul_model::chunk::Owner;
 use keelhaul_model::cluster::{ClusterMap, KeyRange, Restored};
 use keelhaul_model::{BucketId, Epoch, ShardId, Stamp, now_ms};
-use parking_lot::Mutex;
+use tokio::sync::mpsc;
 
 use super::buckets::Buckets;
 use super::file::{Row, Writer};
 use super::versions::VersionRows;
-use super::{BATCH_ROWS, Backup, BackupError, Progress};
+use super::{BATCH_ROWS, Backup, BackupError, Progress, on_any_thread};
 use crate::client::history::History;
 use crate::evaluate::{Clock, Effect};
 use crate::format::guard::Guard;
@@ -30,6 +31,9 @@ use crate::map::rows::Head;
 use crate::transport::Query;
 use crate::transport::recovery::Visit;
 use crate::transport::remote::protocol::{self, Found};
+
+/// So many partitions are read at once, or one for each range if that is more.
+const LEAST_PARALLEL: usize = 8;
 
 /// What survives of a catalog.
 pub struct Salvage {
@@ -46,6 +50,7 @@ enum Root {
 }
 
 /// The positions that one member has.
+#[derive(Clone)]
 struct Part {
     member: Visit,
     start: Bytes,
@@ -152,33 +157,59 @@ impl Salvage {
         Ok(buckets)
     }
 
-    /// Writes it all as a backup, which also has the receipts. The ranges are read side by side.
+    /// Writes it all as a backup, which also has the receipts. The ranges are read and encoded side by side.
     pub async fn write(&self, out: impl Write, progress: &Progress) -> Result<(), BackupError> {
-        let writer = Mutex::new(Writer::start(out)?);
-        match &self.root {
-            Root::Member(root) => {
-                for space in Buckets::SPACES.into_iter().chain([Space::BucketReceipt]) {
-                    root.copy(space, &writer).await?;
-                }
-            }
-            Root::Backup(known) => {
-                known.rows().into_iter().try_for_each(|it| writer.lock().add(it))?
-            }
+        let (mut writer, (pages, mut encoded)) = (Writer::start(out)?, mpsc::channel(1));
+        if let Root::Backup(known) = &self.root {
+            known.rows().into_iter().try_for_each(|it| writer.add(it))?;
         }
-        let buckets = self.buckets().await?;
-        let copy = async |part: &Part| {
-            part.copy_versioning(&buckets, &writer).await?;
-            part.copy_versions(&writer, progress).await?;
-            part.copy(Space::Receipt, &writer).await?;
-            part.copy(Space::OldReceipt, &writer).await
+        let append = async {
+            while let Some(page) = encoded.recv().await {
+                writer.append(page)?;
+            }
+            Ok(())
         };
-        try_join_all(self.ranges.iter().map(copy)).await?;
+        futures::try_join!(self.copy(Pages(pages), progress), append)?;
         let restored = Some(Restored { backup_ms: now_ms(), audited: false });
         let mut map = self.map.clone();
         map.keeper.restored = restored;
-        let mut writer = writer.into_inner();
         writer.add(Row { key: MAP, value: format::encode(&map), age_ms: 0 })?;
         Ok(writer.finish()?)
+    }
+
+    async fn copy(&self, pages: Pages, progress: &Progress) -> Result<(), BackupError> {
+        if let Root::Member(root) = &self.root {
+            for space in Buckets::SPACES.into_iter().chain([Space::BucketReceipt]) {
+                root.copy(space, &pages).await?;
+            }
+        }
+        let buckets = self.buckets().await?;
+        try_join_all(self.ranges.iter().map(|it| it.copy_versioning(&buckets, &pages))).await?;
+        let parts = self.ranges.iter().flat_map(|it| it.by_partition(self.map.partitions).enumerate());
+        let mut parts = Vec::from_iter(parts);
+        // The ranges take turns, so that a load finds work for every shard in each stretch of the file.
+        parts.sort_by_key(|(turn, _)| *turn);
+        let copy = |(_, part): (usize, Part)| {
+            let (pages, progress) = (pages.clone(), progress.clone());
+            on_any_thread(async move {
+                part.copy_versions(&pages, &progress).await?;
+                part.copy(Space::Receipt, &pages).await?;
+                part.copy(Space::OldReceipt, &pages).await
+            })
+        };
+        let parallel = self.ranges.len().max(LEAST_PARALLEL);
+        stream::iter(parts).map(copy).buffer_unordered(parallel).try_collect().await
+    }
+}
+
+/// Takes encoded rows to the file.
+#[derive(Clone)]
+struct Pages(mpsc::Sender<Writer<Vec<u8>>>);
+
+impl Pages {
+    async fn send(&self, rows: Writer<Vec<u8>>) {
+        // If the file has failed, that ends the salvage.
+        let _ = self.0.send(rows).await;
     }
 }
 
@@ -248,27 +279,37 @@ impl Part {
         self.guard.age(Clock { now_ms: page.clock_ms, period_ms: 0 }, stamp_ms)
     }
 
-    async fn copy(
-        &self,
-        space: Space,
-        writer: &Mutex<Writer<impl Write>>,
-    ) -> Result<(), BackupError> {
-        let add = |page: &Found, protocol::Row { key, value }| {
-            let space = if space == Space::OldReceipt { Space::Receipt } else { space };
-            let key = space.key(&key[1..]);
-            let receipt =
-                (space == Space::Receipt).then(|| decode::<Receipt>(&value)).transpose()?;
-            let age_ms = receipt.map_or(0, |it| self.age(page, it.stamp_ms).as_millis() as u64);
-            Ok(writer.lock().add(Row { key, value, age_ms })?)
-        };
-        self.each(space, add).await
+    /// Cut at the start of each partition.
+    fn by_partition(&self, partitions: u32) -> impl Iterator<Item = Self> {
+        let cuts = (0..partitions).map(|it| Bytes::from(vec![it as u8]));
+        let cuts = cuts.filter(|it| *it > self.start && self.end.as_ref().is_none_or(|end| it < end));
+        let ends = cuts.clone().map(Some).chain([self.end.clone()]);
+        let starts = [self.start.clone()].into_iter().chain(cuts);
+        starts.zip(ends).map(|(start, end)| Self { start, end, ..self.clone() })
+    }
+
+    async fn copy(&self, space: Space, pages: &Pages) -> Result<(), BackupError> {
+        let (mut next, saved) =
+            (Some(space.key(&self.start)), if space == Space::OldReceipt { Space::Receipt } else { space });
+        while let Some(from) = next {
+            let (mut page, mut writer) = (self.page(space, from, 4 * BATCH_ROWS).await?, Writer::aside());
+            for protocol::Row { key, value } in std::mem::take(&mut page.rows) {
+                let receipt =
+                    (saved == Space::Receipt).then(|| decode::<Receipt>(&value)).transpose()?;
+                let age_ms = receipt.map_or(0, |it| self.age(&page, it.stamp_ms).as_millis() as u64);
+                writer.add(Row { key: saved.key(&key[1..]), value, age_ms })?;
+            }
+            pages.send(writer).await;
+            next = page.next;
+        }
+        Ok(())
     }
 
     /// Copies the states of those `buckets` that have versioning here, unless it was an earlier generation's.
     async fn copy_versioning(
         &self,
         buckets: &[Bucket],
-        writer: &Mutex<Writer<impl Write>>,
+        pages: &Pages,
     ) -> Result<(), BackupError> {
         for buckets in buckets.chunks(BATCH_ROWS / 8) {
             let keys_of = |it: &Bucket| {
@@ -276,6 +317,7 @@ impl Part {
             };
             let query = Query::keys(buckets.iter().flat_map(keys_of));
             let found = self.member.read(query).await.map_err(BackupError::Member)?;
+            let mut writer = Writer::aside();
             for (bucket, [state, generation]) in buckets.iter().zip(found.values.as_chunks().0) {
                 let state: BucketState = format::decode_value(&state.bytes)?.unwrap_or_default();
                 let generation: Counter =
@@ -283,16 +325,17 @@ impl Part {
                 if state.versioning.is_some() && generation.value >= bucket.generation {
                     let (key, value) =
                         (keys::bucket_state(&self.start, bucket.id), format::encode(&state));
-                    writer.lock().add(Row { key, value, age_ms: 0 })?;
+                    writer.add(Row { key, value, age_ms: 0 })?;
                 }
             }
+            pages.send(writer).await;
         }
         Ok(())
     }
 
     async fn copy_versions(
         &self,
-        writer: &Mutex<Writer<impl Write>>,
+        pages: &Pages,
         progress: &Progress,
     ) -> Result<(), BackupError> {
         let (mut history, mut rows) = (History::default(), VersionRows::default());
@@ -309,7 +352,9 @@ impl Part {
                 self.page_until(Space::Kept, Space::Kept.key(&from), end, 4 * BATCH_ROWS).await?;
             let versions =
                 history.join(rows_of(&objects), rows_of(&kept), next_of(&kept).as_deref(), 0)?;
-            progress.add(rows.add(&mut writer.lock(), versions, |it| self.age(&kept, it))?);
+            let mut writer = Writer::aside();
+            progress.add(rows.add(&mut writer, versions, |it| self.age(&kept, it))?);
+            pages.send(writer).await;
             next = next_of(&kept).or_else(|| next_of(&objects));
         }
         Ok(())

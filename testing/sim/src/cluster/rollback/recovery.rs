@@ -107,8 +107,7 @@ impl Rollbacks<'_> {
         exposure: Option<Exposure>,
         island: &[Rc<Machine>],
     ) {
-        let inspect =
-            |file: &Vec<u8>| Backup::inspect(Cursor::new(file)).expect("it is whole").closed();
+        let inspect = |it: &Vec<u8>| Backup::inspect(&it[..]).expect("it is whole").closed();
         let world = self.world;
         let still_served = match exposure.filter(|it| it.has_evidence && !it.has_lost_keys) {
             Some(exposure) => self.facts.renew(exposure.since).await,
@@ -121,6 +120,7 @@ impl Rollbacks<'_> {
             abandon: Vec::new(),
             stopped: Default::default(),
             backup: backup.as_ref().map(inspect),
+            rebuilt: Default::default(),
             new_replica: Box::new(|| Ok(crate::cluster::disk::new_replica())),
             report: |line| tracing::info!("{line}"),
         };
