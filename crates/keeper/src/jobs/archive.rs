@@ -14,7 +14,7 @@ use keelhaul_catalog::Tables;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::note::archive::frame;
 use keelhaul_model::note::archive_request::Step;
-use keelhaul_model::note::{Label, Shelf, SnapshotPart, Standing, Volume, Witness, WitnessList};
+use keelhaul_model::note::{History, Label, Shelf, SnapshotPart, Standing, Volume, Witness, WitnessList};
 use keelhaul_model::{ErrorKind, ShardId, now_ms};
 use prost::Message;
 use tokio::time::{Instant, sleep};
@@ -164,23 +164,15 @@ async fn replace(keeper: &Keeper, id: ShardId, cut: &Shelves<'_>) -> Result<(), 
 
     let volume = Volume { shard: id.0, book, number: rand::random(), ..Volume::default() };
     let mut writer = Writer::new(keeper, volume, &list, cut);
-    let (mut tables, mut frames, mut count) = (Tables::default(), Vec::new(), 1);
-    frame(&start.history.encode_to_vec(), &mut frames);
-    let mut asked = Instant::now();
-    while let Some(table) = keeper.catalog.next_table(id, &mut tables).await? {
-        if !table.is_empty() {
-            frame(&table, &mut frames);
-            count += 1;
-        }
-        if frames.len() >= PART_BYTES {
-            // The shard spends half of its time on this at the most.
-            let rest = sleep(asked.elapsed());
-            writer.write(std::mem::take(&mut frames), None).await?;
-            rest.await;
-            asked = Instant::now();
-        }
+    let written = write_tables(keeper, id, &start.history, &mut writer).await;
+    if written.is_err() {
+        // It may have taken the last room on a disk, and the next attempt may be a minute away.
+        let draft = Volume { generation: keeper.config.node.generation, is_snapshot: true, label: None, ..writer.volume };
+        let step = Step::Remove(Shelf { volumes: vec![draft], ..Shelf::default() });
+        let nodes = list.nodes.iter().filter_map(|it| cut.0.get(&*it.name));
+        join_all(Vec::from_iter(nodes.map(|it| keeper.storage.tend_archive(it.0.id, step.clone())))).await;
     }
-    writer.write(frames, None).await?;
+    let count = written?;
     crash_point("snapshot-written");
 
     let end = keeper.catalog.reached(id).await?;
@@ -202,6 +194,33 @@ async fn replace(keeper: &Keeper, id: ShardId, cut: &Shelves<'_>) -> Result<(), 
     remove(keeper, cut, |_, volume| volume.book == book).await;
     tracing::info!(shard = %id, bytes = writer.volume.bytes, "a snapshot is in the archive");
     Ok(())
+}
+
+/// Says how many frames they made.
+async fn write_tables(
+    keeper: &Keeper,
+    id: ShardId,
+    history: &History,
+    writer: &mut Writer<'_>,
+) -> Result<u64, Error> {
+    let (mut tables, mut frames, mut count) = (Tables::default(), Vec::new(), 1);
+    frame(&history.encode_to_vec(), &mut frames);
+    let mut asked = Instant::now();
+    while let Some(table) = keeper.catalog.next_table(id, &mut tables).await? {
+        if !table.is_empty() {
+            frame(&table, &mut frames);
+            count += 1;
+        }
+        if frames.len() >= PART_BYTES {
+            // The shard spends half of its time on this at the most.
+            let rest = sleep(asked.elapsed());
+            writer.write(std::mem::take(&mut frames), None).await?;
+            rest.await;
+            asked = Instant::now();
+        }
+    }
+    writer.write(frames, None).await?;
+    Ok(count)
 }
 
 /// Sends one snapshot to some of a shard's witnesses.
