@@ -5,7 +5,7 @@ use keelhaul_lab::{Builder, Cluster, wait_until};
 
 /// Every pass is shared from its start.
 fn start(builder: Builder) -> Harness {
-    Harness::start(builder.gateways(1).storage(3).catalog_shards(2).set("keeper.share_after=0"))
+    Harness::start(builder.storage(3).catalog_shards(2).set("keeper.share_after=0s"))
 }
 
 fn count(cluster: &Harness, keeper: &str, name: &str) -> f64 {

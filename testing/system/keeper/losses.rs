@@ -66,6 +66,24 @@ fn p1_h_objects_lost_to_a_wiped_disk_and_an_old_one_are_named() {
     cluster.verify();
 }
 
+/// Only some groups have all their members among the three, and the pass leaves out some others.
+#[test]
+fn p1_h_a_pass_over_the_groups_concerned_names_just_what_cannot_be_read() {
+    let cluster = Harness::start(Cluster::builder().storage(6).catalog_shards(1));
+    cluster.fill_with_bytes("some", 400);
+    cluster.wait_healthy();
+    let nodes = ["storage-0", "storage-1", "storage-2"];
+    nodes.iter().for_each(|node| cluster.wipe(node));
+    nodes.iter().for_each(|node| cluster.start_node(node));
+    let status = cluster.wait_status("the audit has ended", |it| {
+        it["audit_is_due"] == false && it["nodes"].as_array().is_some_and(|all| all.iter().all(|it| it["up"] == true))
+    });
+    let lost = names_in(&status["lost_objects"]);
+    assert_eq!(status["lost_chunks"], lost.len());
+    lost.iter().for_each(|name| cluster.forget(name));
+    cluster.verify();
+}
+
 #[test]
 fn p1_h_a_bucket_whose_losses_do_not_fit_in_the_list_is_not_said_to_have_none() {
     let cluster = healthy_cluster(Cluster::builder());
