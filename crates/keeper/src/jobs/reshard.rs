@@ -38,7 +38,10 @@ impl Reshard {
         let Some(loads) = self.loads.take() else { return Ok(false) };
         let least = Load { bytes: config.balance_above.0 as f64, rate: config.balance_above_rate.into() };
         let is_planned = moves.plan_by(&loads, least, &able_shards(keeper).await).await?;
-        self.loads = is_planned.then_some(loads);
+        if is_planned {
+            tracing::info!("evening out the shards");
+            self.loads = Some(loads);
+        }
         Ok(is_planned)
     }
 }

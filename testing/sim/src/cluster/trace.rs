@@ -18,7 +18,10 @@ pub(super) const URGENT_PASS: &str = "auditing the disks at once";
 pub(super) const MOVING: &str = "a key range is moving";
 
 /// Log messages that show a history to have reached something rare, and so are counted.
-pub(crate) const MILESTONES: [&str; 9] = [
+pub(crate) const MILESTONES: [&str; 12] = [
+    "another keeper has taken part",
+    "leaving out the groups that cannot have been harmed",
+    "evening out the shards",
     LOSS,
     URGENT_PASS,
     "a chunk is damaged",

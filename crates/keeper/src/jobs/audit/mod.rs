@@ -83,6 +83,9 @@ impl Job for Audit {
         let fullest = seen.survey.fullest().into_iter();
         let due = fullest.filter(|it| sieve.as_ref().is_none_or(|of| !of.holds(it.column.group())));
         let chunks = due.map(|it| it.chunks).sum();
+        if sieve.is_some() {
+            tracing::info!(chunks, "leaving out the groups that cannot have been harmed");
+        }
         let pass = Pass::new(keeper, follows_event, incarnations.clone(), sieve);
         pass.show_progress(chunks);
         drop(seen);

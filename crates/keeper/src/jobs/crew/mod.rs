@@ -140,12 +140,16 @@ async fn lease_until_it_fails<S: Shared>(
         (keeper.node.dialer(Default::default()), Role::Keeper.node_dns_name(&helper.name));
     let dial = timeout(2 * ROUND, dialer.dial(&helper.address, &name, HELLO.into()));
     let (connection, _) = dial.await.map_err(|_| ErrorKind::TimedOut)?.map_err(stream_error)?;
+    let mut is_first = true;
     loop {
         let (parts, for_ms) = (pool.take().await, S::STINT.as_millis() as u64);
         let lease = Lease { parts, for_ms, work: Some(pass.work()) };
         let outcome = timeout(2 * S::STINT + REQUEST_TIMEOUT, ask(&connection, &lease)).await;
         match outcome.unwrap_or(Err(ErrorKind::TimedOut.into())) {
             Ok(outcome) => {
+                if std::mem::take(&mut is_first) {
+                    tracing::info!(keeper = helper.name, "another keeper has taken part");
+                }
                 pass.take_in(&lease.parts, &outcome);
                 pool.put_back(lease.parts.len(), outcome.left);
             }

@@ -139,9 +139,20 @@ impl Rollbacks<'_> {
         };
         // Each loss of a domain calls for a snapshot, which its keeper may not live to finish.
         let losses = if domains.len() > 2 { kernel::pick(&[0, 0, 1, 2, 3]) } else { 0 };
-        for domain in &domains[..losses] {
-            self.causes.borrow_mut().emptied.extend(names(domain));
-            wipe(domain);
+        let copies = Vec::from_iter(domains[..losses].iter().map(|it| copy(it)));
+        let go_back = losses > 0 && kernel::chance(0.5);
+        if go_back {
+            self.facts.write_everywhere().await;
+            self.operator.await_settled().await;
+        }
+        for (domain, old) in domains.iter().zip(copies) {
+            if go_back {
+                self.causes.borrow_mut().gone_back.extend(names(domain));
+                put_in(old);
+            } else {
+                self.causes.borrow_mut().emptied.extend(names(domain));
+                wipe(domain);
+            }
             sleep(up_to(&[3000])).await;
             some_of(&self.world.with_role(Some(Role::Keeper)), 0.5).iter().for_each(|it| it.kill());
             require!(self.await_service().await, Check::Recovery, "a new disk has stopped a shard");
