@@ -211,7 +211,14 @@ impl Recovery {
         let mut bases = Vec::from_iter(bases.into_iter().filter_map(reach));
         bases.retain(|((_, end), _)| end.write > 0);
         bases.sort_by_key(|(reach, base)| Reverse((*reach, base.span())));
-        for ((_, end), base) in bases {
+        for ((is_whole, end), base) in bases {
+            if let Some((next, after)) = log.tree.0.range(end..).find(|it| *it.0 != end && !is_whole) {
+                let [end, after, next] =
+                    [&end, after, next].map(|it| format!("write {} of reign {}", it.write, it.reign));
+                (self.report)(&format!(
+                    "the log of shard {shard} breaks at {end}; it goes on with {next}, which follows {after}"
+                ));
+            }
             let replica = (self.new_replica)()?;
             match load(&replica, &base).await {
                 Ok(clock_ms) => log.replay(&replica, (base.span().0, end), clock_ms).await?,
