@@ -48,7 +48,9 @@ impl Backlog {
             }
             for Entry { index, data, .. } in entries {
                 read = index;
-                if index <= applied.last_write && Payload::parse(data.clone())?.has_effects() {
+                // A write may have been archived before it was applied, and so be beyond `through`.
+                let is_due = (mark.write + 1..=applied.last_write).contains(&index);
+                if is_due && Payload::parse(data.clone())?.has_effects() {
                     let (entry, history) = without_key(data)?;
                     let own = Mark { write: index, ..backlog.last() };
                     let own =
@@ -130,4 +132,25 @@ pub(super) fn without_key(data: Bytes) -> Result<(Vec<u8>, Option<History>), Dis
         });
     }
     Ok((shown.encode_to_vec(), written))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A write that named itself as the one before it would break the archive's log there.
+    #[test]
+    fn p1_a_write_that_was_archived_before_it_was_applied_is_not_inherited() {
+        let mark = |write| Mark { write, ..Mark::default() };
+        let archived = Archived { mark: mark(5), through: 4 };
+        let applied = Applied { archived, last_write: 6, ..Applied::default() };
+        let entry = |index| {
+            let mut payload = Payload::default();
+            payload.push(Effect::Put("key".into(), "value".into()));
+            Entry { index, data: payload.encode_to_vec().into(), ..Entry::default() }
+        };
+        let backlog = Backlog::inherit(applied, |after| (after + 1..=6).map(entry).collect());
+        let writes = backlog.unwrap().unwrap().writes.into_iter().map(|it| (it.after, it.mark));
+        assert_eq!(Vec::from_iter(writes), [(Some(mark(5)), Some(mark(6)))]);
+    }
 }
