@@ -717,6 +717,7 @@
 ### In the keeper and storage
 
 - [Storage nodes that were given other machines counted as empty disks](bugs/apply-succeeds-though-data-did-not-move.md).
+- [A write in the archive named itself as the one before it](bugs/archive-write-follows-itself.md).
 - [The audit began again with each leader](bugs/audit-begins-again-with-each-leader.md).
 - [The audit missed some uploads that committed after their chunks were lost](bugs/audit-misses-some-late-commits.md).
 - [The audit stood still while leaders' terms were short](bugs/audit-stands-still-in-short-terms.md).

@@ -88,7 +88,8 @@ impl Reclaimer<'_> {
     pub(crate) async fn condemn_notes(self, notes: &[Garbage]) -> Result<Vec<Condemned>, Error> {
         // A manifest that cannot be read must not keep its note for ever. The sweep finds the rest.
         let reads = Vec::from_iter(notes.iter().map(|it| self.0.storage.known_chunks(&it.layout)));
-        let chunks = futures::stream::iter(reads).buffer_unordered(PARALLEL_MANIFESTS).concat().await;
+        let chunks =
+            futures::stream::iter(reads).buffer_unordered(PARALLEL_MANIFESTS).concat().await;
         let uploads = uploads_of(chunks.iter().map(ChunkKey::of));
         let collector = self.0.catalog.collector();
         Ok(unnamed(&chunks, &self.named_by(&collector.collect(notes, &uploads).await?).await?))

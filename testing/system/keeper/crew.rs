@@ -23,7 +23,11 @@ fn p1_h_a_shared_audit_counts_each_loss_once_though_a_keeper_dies() {
     nodes.iter().for_each(|node| cluster.wipe(node));
     nodes.iter().for_each(|node| cluster.start_node(node));
     let is_counted = |status: &serde_json::Value| {
-        assert!(status["lost_chunks"].as_u64() <= Some(OBJECTS as u64), "{}", status["lost_chunks"]);
+        assert!(
+            status["lost_chunks"].as_u64() <= Some(OBJECTS as u64),
+            "{}",
+            status["lost_chunks"]
+        );
         status["lost_chunks"] == OBJECTS && status["audit_is_due"] == false
     };
     cluster.wait_status("all are counted", is_counted);

@@ -76,7 +76,8 @@ fn p1_h_a_pass_over_the_groups_concerned_names_just_what_cannot_be_read() {
     nodes.iter().for_each(|node| cluster.wipe(node));
     nodes.iter().for_each(|node| cluster.start_node(node));
     let status = cluster.wait_status("the audit has ended", |it| {
-        it["audit_is_due"] == false && it["nodes"].as_array().is_some_and(|all| all.iter().all(|it| it["up"] == true))
+        it["audit_is_due"] == false
+            && it["nodes"].as_array().is_some_and(|all| all.iter().all(|it| it["up"] == true))
     });
     let lost = names_in(&status["lost_objects"]);
     assert_eq!(status["lost_chunks"], lost.len());

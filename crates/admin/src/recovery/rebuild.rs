@@ -212,9 +212,11 @@ impl Recovery {
         bases.retain(|((_, end), _)| end.write > 0);
         bases.sort_by_key(|(reach, base)| Reverse((*reach, base.span())));
         for ((is_whole, end), base) in bases {
-            if let Some((next, after)) = log.tree.0.range(end..).find(|it| *it.0 != end && !is_whole) {
-                let [end, after, next] =
-                    [&end, after, next].map(|it| format!("write {} of reign {}", it.write, it.reign));
+            if let Some((next, after)) =
+                log.tree.0.range(end..).find(|it| *it.0 != end && !is_whole)
+            {
+                let [end, after, next] = [&end, after, next]
+                    .map(|it| format!("write {} of reign {}", it.write, it.reign));
                 (self.report)(&format!(
                     "the log of shard {shard} breaks at {end}; it goes on with {next}, which follows {after}"
                 ));

@@ -76,13 +76,16 @@ pub(super) fn choose(
         let (mut best, mut to_beat) = (None, LEAST_GAIN);
         let ranges = (0..map.ranges.len()).filter(|&at| map.ranges[at].shard == source);
         let lights = || able.iter().filter_map(|id| shards.get_key_value(id));
-        for (range, (&destination, &light)) in ranges.flat_map(|at| lights().map(move |it| (at, it))) {
+        for (range, (&destination, &light)) in
+            ranges.flat_map(|at| lights().map(move |it| (at, it)))
+        {
             let mut offer = |piece, staying, moved: Load, seam: Option<Seam>| {
                 let price = seam.map_or(0.0, |it| SEAM_PRICE * f64::from(it as u8 + 1));
                 let after = strain(heavy + moved * -1.0) + strain(light + moved);
                 let gain = (strain(heavy) + strain(light) - after) * (1.0 - price);
                 // The first range stays with the root.
-                let is_allowed = if seam.is_some() { map.ranges.len() < MAX_RANGES } else { range > 0 };
+                let is_allowed =
+                    if seam.is_some() { map.ranges.len() < MAX_RANGES } else { range > 0 };
                 if gain > to_beat && is_allowed {
                     (best, to_beat) = (Some(Choice { range, destination, piece, staying }), gain);
                 }
@@ -117,9 +120,11 @@ mod tests {
     /// and gives the greatest size and rate beside their means, and the map.
     fn settle(shards: u32, least: Load, cell: impl Fn(usize) -> Load) -> ([f64; 2], ClusterMap) {
         let start = |at| if at == 0 { Vec::new() } else { Gauge::start_of_cell(at) };
-        let mut loads = Loads((0..256).map(|at| Piece { start: start(at), load: cell(at) }).collect());
+        let mut loads =
+            Loads((0..256).map(|at| Piece { start: start(at), load: cell(at) }).collect());
         let able = Vec::from_iter((0..shards).map(ShardId));
-        let range = |at: usize| KeyRange { start: start(64 * at), shard: able[at], ..Default::default() };
+        let range =
+            |at: usize| KeyRange { start: start(64 * at), shard: able[at], ..Default::default() };
         let mut map = ClusterMap::from(Topology {
             shards: able.iter().map(|&id| Shard { id, ..Shard::default() }).collect(),
             ranges: (0..4).map(range).collect(),

@@ -73,11 +73,17 @@ impl Reading {
             *sharers.entry((Gauge::cell(start), *shard)).or_default() += 1.0;
         }
         let seconds = (self.at - earlier.at).as_secs_f64().max(f64::EPSILON);
-        let pieces = self.pieces.iter().zip(&earlier.pieces).map(|((start, shard, now), (.., then))| {
-            let reads = now.reads.checked_sub(then.reads).filter(|_| now.counter == then.counter)?;
-            let writes = (reads as f64 / Gauge::READS_PER_WRITE as f64) / sharers[&(Gauge::cell(start), *shard)];
-            Some(Piece { start: start.clone(), load: Load { bytes: now.bytes as f64, rate: writes / seconds } })
-        });
+        let pieces =
+            self.pieces.iter().zip(&earlier.pieces).map(|((start, shard, now), (.., then))| {
+                let reads =
+                    now.reads.checked_sub(then.reads).filter(|_| now.counter == then.counter)?;
+                let writes = (reads as f64 / Gauge::READS_PER_WRITE as f64)
+                    / sharers[&(Gauge::cell(start), *shard)];
+                Some(Piece {
+                    start: start.clone(),
+                    load: Load { bytes: now.bytes as f64, rate: writes / seconds },
+                })
+            });
         pieces.collect::<Option<_>>().filter(|_| self.ranges == earlier.ranges).map(Loads)
     }
 }

@@ -140,7 +140,8 @@ mod tests {
     #[test]
     fn a_cut_keeps_stems_whole_if_it_can_and_lanes_if_it_cannot() {
         let cut = |lanes: &[u8]| {
-            let samples = (0..).zip(lanes).map(|(name, lane)| (vec![3, lane << 4, name].into(), 1.0));
+            let samples =
+                (0..).zip(lanes).map(|(name, lane)| (vec![3, lane << 4, name].into(), 1.0));
             best_cut(&Vec::from_iter(samples), 0.5)
         };
         assert_eq!(cut(&[0, 1, 2, 4, 5, 5, 6, 7]), Some(vec![3, 0x40]));

@@ -42,8 +42,10 @@ pub(super) async fn even_out(
     let mut start = Some(loads.0[piece].start.clone());
     if let Some(share) = staying {
         let Range { shard, epoch, .. } = &*router.maps.plan(&map)?.ranges[range].clone();
-        let (from, end) = (start.unwrap_or_default(), loads.0.get(piece + 1).map(|it| it.start.clone()));
-        start = median::cut(router, &Range::new(shard.clone(), from.into(), end, *epoch), share).await?;
+        let (from, end) =
+            (start.unwrap_or_default(), loads.0.get(piece + 1).map(|it| it.start.clone()));
+        start = median::cut(router, &Range::new(shard.clone(), from.into(), end, *epoch), share)
+            .await?;
     }
     begin(router, &map, range, start, destination).await
 }

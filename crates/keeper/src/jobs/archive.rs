@@ -14,7 +14,9 @@ use keelhaul_catalog::Tables;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::note::archive::frame;
 use keelhaul_model::note::archive_request::Step;
-use keelhaul_model::note::{History, Label, Shelf, SnapshotPart, Standing, Volume, Witness, WitnessList};
+use keelhaul_model::note::{
+    History, Label, Shelf, SnapshotPart, Standing, Volume, Witness, WitnessList,
+};
 use keelhaul_model::{ErrorKind, ShardId, now_ms};
 use prost::Message;
 use tokio::time::{Instant, sleep};
@@ -167,10 +169,18 @@ async fn replace(keeper: &Keeper, id: ShardId, cut: &Shelves<'_>) -> Result<(), 
     let written = write_tables(keeper, id, &start.history, &mut writer).await;
     if written.is_err() {
         // It may have taken the last room on a disk, and the next attempt may be a minute away.
-        let draft = Volume { generation: keeper.config.node.generation, is_snapshot: true, label: None, ..writer.volume };
+        let draft = Volume {
+            generation: keeper.config.node.generation,
+            is_snapshot: true,
+            label: None,
+            ..writer.volume
+        };
         let step = Step::Remove(Shelf { volumes: vec![draft], ..Shelf::default() });
         let nodes = list.nodes.iter().filter_map(|it| cut.0.get(&*it.name));
-        join_all(Vec::from_iter(nodes.map(|it| keeper.storage.tend_archive(it.0.id, step.clone())))).await;
+        join_all(Vec::from_iter(
+            nodes.map(|it| keeper.storage.tend_archive(it.0.id, step.clone())),
+        ))
+        .await;
     }
     let count = written?;
     crash_point("snapshot-written");

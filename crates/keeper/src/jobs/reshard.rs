@@ -31,12 +31,15 @@ impl Reshard {
         if self.asked.elapsed() >= config.balance_every.0 && keeper.map().shards.len() > 1 {
             let earlier = self.reading.take();
             (self.asked, self.loads) = (Instant::now(), None);
-            let Ok(reading) = timeout(REQUEST_TIMEOUT, moves.gauge()).await else { return Ok(false) };
+            let Ok(reading) = timeout(REQUEST_TIMEOUT, moves.gauge()).await else {
+                return Ok(false);
+            };
             let reading = self.reading.insert(reading?);
             self.loads = earlier.and_then(|earlier| reading.loads_since(&earlier));
         }
         let Some(loads) = self.loads.take() else { return Ok(false) };
-        let least = Load { bytes: config.balance_above.0 as f64, rate: config.balance_above_rate.into() };
+        let least =
+            Load { bytes: config.balance_above.0 as f64, rate: config.balance_above_rate.into() };
         let is_planned = moves.plan_by(&loads, least, &able_shards(keeper).await).await?;
         if is_planned {
             tracing::info!("evening out the shards");

@@ -15,10 +15,10 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 
 use super::creation::Creation;
 use super::docket::Docket;
+use super::heat::Heat;
 use super::metrics::Metrics;
 use super::notes::Notes;
 use super::peers::Peers;
-use super::heat::Heat;
 use super::reads::Reads;
 use super::subscribers::Subscribers;
 use super::tally::Tallies;

@@ -41,13 +41,20 @@ pub(super) struct Conversion {
 impl Conversion {
     /// The `past` is refused in any case.
     pub(super) fn new(rules: Arc<Rules>, range_start: Bytes, past: Dates) -> Self {
-        Self { rules, range_start, tallies: Sums::default(), feed_ends: HashMap::new(), dates: past }
+        Self {
+            rules,
+            range_start,
+            tallies: Sums::default(),
+            feed_ends: HashMap::new(),
+            dates: past,
+        }
     }
 
     /// What comes before the rows.
     pub(super) fn first_writes(&self) -> Vec<Entry> {
         let Rules { buckets, leap, .. } = &*self.rules;
-        let states = buckets.states.iter().filter(|it| it.1.versioning.is_some() || it.1.is_closed());
+        let states =
+            buckets.states.iter().filter(|it| it.1.versioning.is_some() || it.1.is_closed());
         Vec::from_iter(states.map(|(id, state)| {
             let state = BucketState { feed_start: *leap, feed_end: *leap, ..*state };
             Entry::new(keys::bucket_state(&self.range_start, *id), Some(&state))
@@ -72,7 +79,8 @@ impl Conversion {
                     continue;
                 }
             }
-            let Some(value) = after_restore(&key, &value, age_ms, *leap, (buckets, retentions))? else {
+            let Some(value) = after_restore(&key, &value, age_ms, *leap, (buckets, retentions))?
+            else {
                 continue;
             };
             if let Some(bucket_id) = Footprint::space_of(&key).and(keys::bucket_id_at(&key[1..])) {

@@ -62,7 +62,10 @@ impl<W: Write> Writer<W> {
     }
 
     /// Adds all the rows that a [`Writer::aside`] has been given.
-    pub(crate) fn append(&mut self, Writer { out: mut bytes, rows }: Writer<Vec<u8>>) -> io::Result<()> {
+    pub(crate) fn append(
+        &mut self,
+        Writer { out: mut bytes, rows }: Writer<Vec<u8>>,
+    ) -> io::Result<()> {
         let mut rest = &mut bytes[..];
         for own in 1..=rows {
             let length = (&*rest).get_u32() as usize;

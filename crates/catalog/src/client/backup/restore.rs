@@ -166,8 +166,12 @@ async fn load(
                 let checks = vec![Entry::new(key.clone(), Some(&guard))];
                 guard.feed_origin = guard.feed_origin.wrapping_add(1);
                 let writes = [writes, &[Entry::new(key.clone(), Some(&guard))]].concat();
-                if !range.shard.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await?
-                    && range.shard.get(key.clone(), &mut maps.retry()).await?.as_ref() != Some(&guard)
+                if !range
+                    .shard
+                    .swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry())
+                    .await?
+                    && range.shard.get(key.clone(), &mut maps.retry()).await?.as_ref()
+                        != Some(&guard)
                 {
                     return Err(BackupError::NotEmpty);
                 }
@@ -233,12 +237,19 @@ mod tests {
     #[test]
     fn a_cluster_that_has_grown_to_more_shards_than_partitions_can_be_restored() {
         let starts = [&[][..], &[0, 9], &[1]];
-        let range = |(start, id): (&[u8], _)| KeyRange { start: start.into(), shard: ShardId(id), epoch: Epoch(1) };
+        let range = |(start, id): (&[u8], _)| KeyRange {
+            start: start.into(),
+            shard: ShardId(id),
+            epoch: Epoch(1),
+        };
         let restored = |shards| {
-            let shards = (0..shards).map(|id| Shard { id: ShardId(id), ..Shard::default() }).collect();
+            let shards =
+                (0..shards).map(|id| Shard { id: ShardId(id), ..Shard::default() }).collect();
             let ranges = starts.into_iter().zip(0..).map(range).collect();
             let map = Topology { partitions: 2, shards, ranges, ..Topology::default() };
-            Vec::from_iter(map_after_restore(map.into(), 7).ranges.iter().map(|it| it.start.clone()))
+            Vec::from_iter(
+                map_after_restore(map.into(), 7).ranges.iter().map(|it| it.start.clone()),
+            )
         };
         assert_eq!(restored(3), starts);
         assert_eq!(restored(4), [&[][..], &[1]]);

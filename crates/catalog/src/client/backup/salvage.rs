@@ -185,7 +185,8 @@ impl Salvage {
         }
         let buckets = self.buckets().await?;
         try_join_all(self.ranges.iter().map(|it| it.copy_versioning(&buckets, &pages))).await?;
-        let parts = self.ranges.iter().flat_map(|it| it.by_partition(self.map.partitions).enumerate());
+        let parts =
+            self.ranges.iter().flat_map(|it| it.by_partition(self.map.partitions).enumerate());
         let mut parts = Vec::from_iter(parts);
         // The ranges take turns, so that a load finds work for every shard in each stretch of the file.
         parts.sort_by_key(|(turn, _)| *turn);
@@ -282,21 +283,26 @@ impl Part {
     /// Cut at the start of each partition.
     fn by_partition(&self, partitions: u32) -> impl Iterator<Item = Self> {
         let cuts = (0..partitions).map(|it| Bytes::from(vec![it as u8]));
-        let cuts = cuts.filter(|it| *it > self.start && self.end.as_ref().is_none_or(|end| it < end));
+        let cuts =
+            cuts.filter(|it| *it > self.start && self.end.as_ref().is_none_or(|end| it < end));
         let ends = cuts.clone().map(Some).chain([self.end.clone()]);
         let starts = [self.start.clone()].into_iter().chain(cuts);
         starts.zip(ends).map(|(start, end)| Self { start, end, ..self.clone() })
     }
 
     async fn copy(&self, space: Space, pages: &Pages) -> Result<(), BackupError> {
-        let (mut next, saved) =
-            (Some(space.key(&self.start)), if space == Space::OldReceipt { Space::Receipt } else { space });
+        let (mut next, saved) = (
+            Some(space.key(&self.start)),
+            if space == Space::OldReceipt { Space::Receipt } else { space },
+        );
         while let Some(from) = next {
-            let (mut page, mut writer) = (self.page(space, from, 4 * BATCH_ROWS).await?, Writer::aside());
+            let (mut page, mut writer) =
+                (self.page(space, from, 4 * BATCH_ROWS).await?, Writer::aside());
             for protocol::Row { key, value } in std::mem::take(&mut page.rows) {
                 let receipt =
                     (saved == Space::Receipt).then(|| decode::<Receipt>(&value)).transpose()?;
-                let age_ms = receipt.map_or(0, |it| self.age(&page, it.stamp_ms).as_millis() as u64);
+                let age_ms =
+                    receipt.map_or(0, |it| self.age(&page, it.stamp_ms).as_millis() as u64);
                 writer.add(Row { key: saved.key(&key[1..]), value, age_ms })?;
             }
             pages.send(writer).await;
@@ -306,11 +312,7 @@ impl Part {
     }
 
     /// Copies the states of those `buckets` that have versioning here, unless it was an earlier generation's.
-    async fn copy_versioning(
-        &self,
-        buckets: &[Bucket],
-        pages: &Pages,
-    ) -> Result<(), BackupError> {
+    async fn copy_versioning(&self, buckets: &[Bucket], pages: &Pages) -> Result<(), BackupError> {
         for buckets in buckets.chunks(BATCH_ROWS / 8) {
             let keys_of = |it: &Bucket| {
                 [keys::bucket_state(&self.start, it.id), keys::generation(&self.start, it.id)]
@@ -333,11 +335,7 @@ impl Part {
         Ok(())
     }
 
-    async fn copy_versions(
-        &self,
-        pages: &Pages,
-        progress: &Progress,
-    ) -> Result<(), BackupError> {
+    async fn copy_versions(&self, pages: &Pages, progress: &Progress) -> Result<(), BackupError> {
         let (mut history, mut rows) = (History::default(), VersionRows::default());
         let rows_of = |page: &Found| {
             page.rows.iter().map(|it| (it.key.slice(1..), it.value.clone())).collect()

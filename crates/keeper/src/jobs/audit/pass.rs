@@ -206,7 +206,9 @@ impl<'a> Pass<'a> {
 
     pub(super) fn count(&self, chunks: u64) {
         self.checked_chunks.fetch_add(chunks, Ordering::Relaxed);
-        if let Some(progress) = self.keeper.pass_progress.lock().as_mut().filter(|_| !self.is_leased) {
+        if let Some(progress) =
+            self.keeper.pass_progress.lock().as_mut().filter(|_| !self.is_leased)
+        {
             progress.checked_chunks = self.checked_chunks();
         }
     }

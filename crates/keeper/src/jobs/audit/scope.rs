@@ -36,7 +36,8 @@ mod tests {
     /// Nodes 1 and 2 have started. The first group has one of them, the second both, and the third neither.
     fn left_out(edit: impl Fn(&mut ClusterMap, &mut NodeStatus)) -> [bool; 3] {
         let mut map = first_map("c", &roster(5, 5)).unwrap();
-        let group = |nodes: [u32; 3]| Group { members: nodes.map(NodeId).into(), ..Group::default() };
+        let group =
+            |nodes: [u32; 3]| Group { members: nodes.map(NodeId).into(), ..Group::default() };
         map.groups = [[1, 3, 4], [1, 2, 3], [3, 4, 5]].map(group).into_iter().collect();
         (1..=5).for_each(|node| quorums::record(&mut map, NodeId(node), 7));
         let mut statuses =

@@ -37,7 +37,9 @@ impl Helper {
                 error = stream.closed() => return Err(stream_error(error)),
             },
             // It is not cut short, since that would leave orphans.
-            Work::Collect(work) => collect::help(keeper, work, parts, until).await.map_err(failure)?,
+            Work::Collect(work) => {
+                collect::help(keeper, work, parts, until).await.map_err(failure)?
+            }
         };
         keeper.metrics.stints.inc();
         document::send(stream, &outcome.encode_to_vec()).await.map_err(stream_error)
