@@ -22,7 +22,9 @@ pub(crate) trait Channel: Clone + Send + Sync + 'static {
 
 impl Channel for Connection {
     async fn dial(dialer: &Dialer, address: &str, name: &str) -> Result<Self, keelhaul_mux::Error> {
-        Ok(dialer.dial(address, name, Bytes::new()).await?.0)
+        let (connection, _) = dialer.dial(address, name, Bytes::new()).await?;
+        connection.pace();
+        Ok(connection)
     }
 
     async fn wake(&self, dialer: &Dialer) {

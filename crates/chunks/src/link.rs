@@ -95,6 +95,11 @@ impl<C: Channel> Link<C> {
         if self.dozing.load(Relaxed) {
             self.needed.notify_one();
         }
+        self.peek()
+    }
+
+    /// The same, which does not count as a use.
+    pub(crate) fn peek(&self) -> Option<C> {
         match &*self.state.borrow() {
             State::Open(connection) if connection.is_usable() => Some(connection.clone()),
             _ => None,

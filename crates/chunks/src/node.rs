@@ -181,6 +181,11 @@ impl Node {
         self.line.is_down() || self.bulk_link.is_down()
     }
 
+    /// Whether its bulk is slow because we hold that back, for a network that is full.
+    pub(crate) fn is_held_back(&self) -> bool {
+        self.bulk_link.peek().is_some_and(|it| it.is_held_back())
+    }
+
     fn preference(&self, health: &Health, now: Instant) -> Preference {
         if self.is_down() {
             Preference::Down

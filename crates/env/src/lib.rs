@@ -5,6 +5,8 @@
 //! simulator replaces those beneath the standard library. Storage nodes and catalog members are
 //! handed their disks when they start.
 
+#[cfg_attr(not(target_os = "linux"), path = "kernel_elsewhere.rs")]
+mod kernel;
 pub mod net;
 pub mod runtime;
 pub mod scheduling;

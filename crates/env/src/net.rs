@@ -4,13 +4,14 @@ use std::future::poll_fn;
 use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
-use std::task::{Context, Poll};
-use std::time::Duration;
+use std::task::{Context, Poll, ready};
+use std::time::{Duration, SystemTime};
 
 use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 use self::Either::{Real, Simulated};
+use crate::kernel;
 use crate::simulated::{self, network};
 
 #[derive(Debug)]
@@ -61,6 +62,24 @@ impl TcpListener {
 impl From<tokio::net::TcpListener> for TcpListener {
     fn from(listener: tokio::net::TcpListener) -> Self {
         Self(Real(listener))
+    }
+}
+
+/// TCP's own measures of a connection, which a busy process changes little.
+#[derive(Clone, Copy, Debug)]
+pub struct Figures {
+    pub(crate) round_trip: Duration,
+    pub(crate) shortest: Duration,
+    /// The most that one packet carries.
+    pub segment_bytes: usize,
+    /// For how long in all it has waited for the peer to read.
+    pub unread_micros: u64,
+}
+
+impl Figures {
+    /// In seconds: the smoothed round trip, and the shortest of the last minutes.
+    pub fn round_trips(self) -> (f64, f64) {
+        (self.round_trip.as_secs_f64(), self.shortest.as_secs_f64())
     }
 }
 
@@ -135,10 +154,51 @@ impl TcpStream {
     pub fn prefer_congestion_control(&self, name: &str, nearer_than: Duration) {
         #[cfg(target_os = "linux")]
         if let Real(tcp) = &self.0
-            && round_trip(tcp).is_some_and(|it| it < nearer_than)
+            && kernel::figures(tcp).is_some_and(|it| it.round_trip < nearer_than)
         {
             let _ = SockRef::from(tcp).set_tcp_congestion(name.as_bytes());
         }
+    }
+
+    /// What TCP has measured, if the system tells.
+    pub fn figures(&self) -> Option<Figures> {
+        match &self.0 {
+            Real(tcp) => kernel::figures(tcp),
+            Simulated(_) => None,
+        }
+    }
+
+    /// Sets the most that the peer may send beyond what has been read, or lifts that limit.
+    pub fn limit_window(&self, bytes: Option<usize>) {
+        if let Real(tcp) = &self.0 {
+            kernel::limit_window(tcp, bytes);
+        }
+    }
+
+    /// Has the kernel note when bytes arrive, and says whether it will.
+    pub fn note_arrivals(&self) -> bool {
+        match &self.0 {
+            Real(tcp) => kernel::note_arrivals(tcp),
+            Simulated(_) => true,
+        }
+    }
+
+    /// Reads, and gives the time at which the last byte arrived, if that was [noted](Self::note_arrivals).
+    /// It does not if there may be more to read, since the kernel keeps one time for many packets.
+    pub fn poll_read_timed(
+        &mut self,
+        cx: &mut Context<'_>,
+        buffer: &mut [u8],
+    ) -> Poll<io::Result<(usize, Option<SystemTime>)>> {
+        let (length, arrived) = match &mut self.0 {
+            Real(tcp) => ready!(kernel::poll_read_timed(tcp, cx, buffer))?,
+            Simulated(socket) => {
+                let mut read = ReadBuf::new(buffer);
+                ready!(Pin::new(&mut *socket).poll_read(cx, &mut read))?;
+                (read.filled().len(), SystemTime::now().checked_sub(socket.since_arrival()))
+            }
+        };
+        Poll::Ready(Ok((length, arrived.filter(|_| length < buffer.len()))))
     }
 
     /// Sets how much unsent data the kernel may hold. Nothing can overtake what it has been given.
@@ -160,21 +220,6 @@ impl TcpStream {
         }
         Ok(())
     }
-}
-
-/// The kernel's own figure, which a busy process does not lengthen. The handshake gives the first.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither socket2 nor rustix reads TCP_INFO")]
-fn round_trip(tcp: &tokio::net::TcpStream) -> Option<Duration> {
-    use std::os::fd::AsRawFd;
-    // SAFETY: the structure has only integers, for which zeros are valid.
-    let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
-    let (place, mut size) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
-    // SAFETY: the socket is open, and the kernel writes at most `size` bytes, which `info` has.
-    let status = unsafe {
-        libc::getsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut size)
-    };
-    (status == 0 && info.tcpi_rtt > 0).then(|| Duration::from_micros(info.tcpi_rtt.into()))
 }
 
 impl From<tokio::net::TcpStream> for TcpStream {

@@ -8,6 +8,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::OnceLock;
 use std::task::{Context, Poll};
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -49,6 +50,9 @@ pub trait Listener: Debug + Send + Sync {
 pub trait Socket: AsyncRead + AsyncWrite + Debug + Send + Sync + Unpin {
     /// Is ready when a read would not wait.
     fn poll_read_ready(&self, cx: &mut Context<'_>) -> Poll<()>;
+
+    /// How long ago the last byte arrived.
+    fn since_arrival(&self) -> Duration;
 
     /// Writes what fits in the send buffer.
     fn try_write(&self, bytes: &[u8]) -> io::Result<usize>;

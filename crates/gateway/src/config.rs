@@ -84,6 +84,7 @@ impl Config {
             sets_a_page_aside: true,
             reclaims_slots: true,
             acknowledges_blocks: true,
+            paces: true,
             ..Default::default()
         }
     }

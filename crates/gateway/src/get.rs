@@ -141,6 +141,9 @@ impl<'a> Download<'a> {
         // A small part of a large object is a small operation.
         let priority = Priority::of_size(end - start);
         let is_small = priority.is_small();
+        if !is_small {
+            call.stream.mark_bulk();
+        }
         // Once a download has to wait for its client, the client's deadline has been met (O-75).
         let can_send = || call.stream.room(0).now_or_never().is_some();
         let deadline = call.context.deadline.filter(|_| is_small && can_send());

@@ -73,7 +73,7 @@ impl Carrier {
         Ok(())
     }
 
-    fn socket(&mut self) -> Option<&mut Socket> {
+    pub(crate) fn socket(&mut self) -> Option<&mut Socket> {
         match self {
             Self::Socket(socket) => Some(socket),
             Self::Local(_) => None,

@@ -37,6 +37,9 @@ pub struct Config {
     /// Whether it pings a peer whose blocks arrive while it has nothing else to say. It is for a server
     /// whose peers may be on slow links, where their own pings wait behind those blocks (T-54).
     pub acknowledges_blocks: bool,
+    /// Whether a server holds bulk back, in both directions, while the network has a queue. Only one end of
+    /// a connection should: the other may be asked to by [`Connection::pace`](crate::Connection::pace).
+    pub paces: bool,
     /// While streams are open, how long the peer may be quiet before it is pinged. Shorter notices a
     /// dead peer sooner, and wakes both ends of a connection whose streams are all stalled more often.
     pub ping_after: Duration,
@@ -67,6 +70,7 @@ impl Default for Config {
             sets_a_page_aside: false,
             reclaims_slots: false,
             acknowledges_blocks: false,
+            paces: false,
             ping_after: Duration::from_secs(1),
             ping_every: Duration::from_secs(5),
             dead_after: Duration::from_secs(10),

@@ -148,6 +148,18 @@ impl Connection {
         }
     }
 
+    /// Says that all its later streams are bulk, and holds that back while the network has a queue. The
+    /// server should prepare blocks [ahead of its credit](crate::Stream::ready), which comes as they can go.
+    pub fn pace(&self) {
+        self.shared().pace(self.account().budget());
+    }
+
+    /// Whether its bulk has lately been waiting at our own pacer, and is moving. Whatever judges the server by
+    /// its speed must ask this first.
+    pub fn is_held_back(&self) -> bool {
+        self.shared().with(|state| state.pace.as_ref().is_some_and(|it| it.is_delaying()))
+    }
+
     /// Opens a stream, waiting behind earlier callers for a slot. If it fails or is cancelled,
     /// nothing has been sent.
     pub async fn open(&self, open: Open) -> Result<ClientStream, Error> {

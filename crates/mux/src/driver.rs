@@ -16,7 +16,8 @@ use crate::batch_size::BatchSize;
 use crate::budget::Buffer;
 use crate::carrier::Carrier;
 use crate::config::PEER_GRACE;
-use crate::socket::Batch;
+use crate::pace_clock::PaceTimer;
+use crate::socket::{Batch, Socket};
 use crate::state::{Arrival, Shared};
 
 /// More would spread the timers of connections further, and make pings and take-backs less punctual.
@@ -27,6 +28,9 @@ pub(crate) struct Driver<M> {
     shared: Arc<Shared>,
     carrier: Carrier,
     timer: Pin<Box<Sleep>>,
+    pace_timer: PaceTimer,
+    /// The pacer would like TCP's own round trips with the next frames.
+    wants_kernel: bool,
     frames: Vec<Frame<Buffer>>,
     /// How many blocks the peer could send, as of the last poll.
     peer_credit: u64,
@@ -50,6 +54,8 @@ impl<M> Driver<M> {
             batch: carrier.batch(),
             carrier,
             timer,
+            pace_timer: PaceTimer::default(),
+            wants_kernel: false,
             frames,
             peer_credit: 0,
             batch_size,
@@ -96,7 +102,10 @@ impl<M> Driver<M> {
         let flushed = self.poll_flush(cx);
         let has_fired = self.timer.as_mut().poll(cx).is_ready();
 
-        let mut opened = Vec::new();
+        let arrived = self.carrier.socket().and_then(Socket::take_arrival);
+        let kernel = (self.wants_kernel && has_heard).then(|| self.carrier.socket()?.figures());
+
+        let (mut opened, mut pace_due, mut wants_times) = (Vec::new(), None, false);
         let outcome = self.shared.with(|state| {
             state.loss().map_or(Ok(()), Err)?;
             if !self.frames.is_empty() {
@@ -104,6 +113,8 @@ impl<M> Driver<M> {
             } else if has_heard {
                 state.receive_part();
             }
+            state.pace.as_mut().zip(kernel).into_iter().for_each(|(pace, it)| pace.on_kernel(it));
+            state.measure(arrived);
             // What came before the end of the socket still counts: it may be an answer.
             let more_to_read = read?.is_ready();
             let can_write = flushed?.is_ready();
@@ -114,6 +125,10 @@ impl<M> Driver<M> {
                 state.on_timer(Instant::now())?;
             }
             state.transmit(can_write.then_some(&mut self.batch), cx);
+            wants_times = state.times.is_wanted();
+            if let Some(pace) = &state.pace {
+                (pace_due, self.wants_kernel) = (pace.due(), pace.wants_kernel());
+            }
             let balance = state.wire().balance();
             self.peer_credit = balance.incoming.available().saturating_sub(balance.unsettled);
             Ok::<_, Loss>((more_to_read, state.is_done(), state.timer_period()))
@@ -122,6 +137,11 @@ impl<M> Driver<M> {
         let (more_to_read, is_done, timer_period) = outcome?;
 
         let more_to_write = self.write(cx)?;
+        if wants_times {
+            let is_possible = self.carrier.socket().is_some_and(Socket::note_arrivals);
+            self.shared.with(|state| state.times.begin(is_possible));
+        }
+        self.pace_timer.set(pace_due, cx);
         if is_done {
             return Err(Loss::Closed);
         }

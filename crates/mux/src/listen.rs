@@ -350,6 +350,9 @@ impl Connections {
         let own_page = needs_page.then(|| OwnPage::set_aside(&new.budget)).flatten();
         let shared =
             Shared::server(&new.budget, &new.admitted.tenant, &server.config, reserved, own_page);
+        if server.config.paces && new.carrier.socket().is_some() {
+            shared.pace(&server.budget);
+        }
         let driver = Driver::new(shared.clone(), new.carrier, new.charge);
         let state = Arc::downgrade(&shared);
         service.connected(&new.admitted.session, Probe(state.clone()));

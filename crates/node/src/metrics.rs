@@ -137,6 +137,11 @@ impl Basics {
 impl Collector for Basics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_budget(&mut encoder)?;
+        for (way, blocks) in ["sent", "received"].into_iter().zip(self.budget.blocks_paced()) {
+            let name = format!("keelhaul_paced_{way}_blocks");
+            let help = "Blocks of bulk that took turns, because the network had a queue";
+            encode(&mut encoder, &name, help, ConstCounter::new(blocks))?;
+        }
         let could_start = ConstGauge::new(i64::from(next_start::obstacle().is_none()));
         let help = "0 if its config or keys are no longer good for a start";
         encode(&mut encoder, "keelhaul_could_start", help, could_start)?;

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use http::header::{CONNECTION, CONTENT_LENGTH};
-use http::{HeaderValue, Method, Request};
+use http::{HeaderMap, HeaderValue, Method, Request};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use keelhaul_mux::{Incoming, date_first_bytes};
+use keelhaul_mux::{Gate, Incoming, date_first_bytes};
 use prometheus_client::metrics::gauge::Gauge;
 use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncWrite};
 use tokio::time::{Instant, timeout};
@@ -54,7 +54,7 @@ pub(crate) async fn serve_connection(
     spoke_by: Instant,
     tls: Option<TlsAcceptor>,
     handler: Arc<Handler>,
-    drain: Drain,
+    (drain, gate): (Drain, Gate),
     open: Gauge,
 ) {
     // Counted only while it has its place, so that its successor is never counted beside it.
@@ -69,11 +69,12 @@ pub(crate) async fn serve_connection(
     let place = handler.places.enter(permit);
     let activity = Arc::new(Activity::default());
     let serve = async {
+        let (socket, context) = (gate.over(&mut socket), (&drain, &gate));
         let Some(tls) = tls else {
             let origin = (address, accepted, Some(spoke_by));
-            return serve_http(&mut socket, origin, (&place, &activity), handler, &drain).await;
+            return serve_http(socket, origin, (&place, &activity), handler, context).await;
         };
-        let handshake = tls.accept_with(&mut socket, |it| it.set_buffer_limit(Some(PIECE_BYTES)));
+        let handshake = tls.accept_with(socket, |it| it.set_buffer_limit(Some(PIECE_BYTES)));
         let begin = async {
             let mut socket = handshake.await?;
             let (read, accepted) = date_first_bytes(accepted, socket.fill_buf()).await;
@@ -85,12 +86,13 @@ pub(crate) async fn serve_connection(
             begun = begin => match begun { Ok(begun) => begun, Err(_) => return false },
             _ = timeout(IDLE_TIME, drain.last_call()) => return false,
         };
-        serve_http(socket, (address, accepted, None), (&place, &activity), handler, &drain).await
+        serve_http(socket, (address, accepted, None), (&place, &activity), handler, context).await
     };
     let is_cut = tokio::select! {
         biased;
         () = place.lost() => false,
         is_cut = serve => is_cut,
+        never = gate.keep_time() => match never {},
         () = drain.overdue(|| activity.progress()) => true,
     };
     _ = socket.reset_on_close(is_cut);
@@ -104,7 +106,7 @@ async fn serve_http<S>(
     (address, accepted, first_sent_by): (SocketAddr, Instant, Option<Instant>),
     (place, activity): (&Arc<Place>, &Arc<Activity>),
     handler: Arc<Handler>,
-    drain: &Drain,
+    (drain, gate): (&Drain, &Gate),
 ) -> bool
 where
     S: AsyncRead + AsyncWrite + Unpin,
@@ -122,6 +124,7 @@ where
         let is_get = request.method() == Method::GET;
         let is_viewer = is_get && request.uri().path().starts_with(prefix_url::START);
         let under_way = activity.begin_request(is_viewer);
+        gate.expect_in(length_in(request.headers()));
         let now = Instant::now();
         let is_first = is_first.swap(false, Ordering::Relaxed);
         request.extensions_mut().insert(match is_first {
@@ -137,6 +140,8 @@ where
         let is_ignored = ffmpeg::ignores_answer(&request);
         let reads_no_refusal = ffmpeg::reads_no_answer(&request);
         handler.clone().answer(request).map_ok(move |mut answer| {
+            gate.expect_in(None);
+            gate.expect_out(length_in(answer.headers()).filter(|_| is_get));
             is_unheeded
                 .store(reads_no_refusal && !ffmpeg::is_no_news(answer.status()), Ordering::Relaxed);
             is_muted.store(is_ignored && ffmpeg::is_no_news(answer.status()), Ordering::Relaxed);
@@ -175,4 +180,8 @@ where
     // the client would never read why.
     _ = timeout(CLOSING_TIME, io::copy(&mut socket, &mut io::sink())).await;
     false
+}
+
+fn length_in(headers: &HeaderMap) -> Option<u64> {
+    headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
 }

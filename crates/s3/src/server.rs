@@ -8,7 +8,7 @@ use std::sync::Arc;
 use futures::StreamExt;
 use keelhaul_client::ErrorKind;
 use keelhaul_env::net::TcpListener;
-use keelhaul_mux::{LocalAddress, accept_until};
+use keelhaul_mux::{Budget, Gate, LocalAddress, accept_until};
 use keelhaul_node::{Monitor, Node, Role};
 use tokio::io;
 use tokio::net::lookup_host;
@@ -35,6 +35,8 @@ pub struct Server {
     accounts: Arc<Accounts>,
     monitor: Monitor,
     metrics: Metrics,
+    /// That of the process whose connections its sockets take turns with.
+    link: Budget,
     config: Config,
 }
 
@@ -69,7 +71,8 @@ impl Server {
             None => monitor.register(Metrics::new),
         };
         let handler = Arc::new(Handler::new(accounts.clone(), metrics.clone(), &config));
-        Ok(Self { listener, address, tls, handler, accounts, monitor, metrics, config })
+        let link = host.map_or(accounts.budget(), Node::budget).clone();
+        Ok(Self { listener, address, tls, handler, accounts, monitor, metrics, link, config })
     }
 
     /// Succeeds if the cluster accepts any of the keys. One that it refuses stops no other.
@@ -95,7 +98,7 @@ impl Server {
 
     /// Serves until `shutdown`, and then drains.
     pub async fn serve(self, shutdown: CancellationToken) {
-        let Self { listener, tls, handler, accounts, monitor, metrics, config, .. } = self;
+        let Self { listener, tls, handler, accounts, monitor, metrics, link, config, .. } = self;
         let connections = TaskTracker::new();
         let (drain, delay) = (Drain::new(shutdown), config.drain_delay());
         let refusing = drain.refusing.clone().cancelled_owned();
@@ -106,7 +109,7 @@ impl Server {
                 Instant::now(),
                 tls.as_ref().map(Tls::acceptor),
                 handler.clone(),
-                drain.clone(),
+                (drain.clone(), Gate::new(&link)),
                 metrics.connections.clone(),
             );
             connections.spawn(serving);

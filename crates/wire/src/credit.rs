@@ -48,6 +48,11 @@ pub(crate) struct Inflow {
     pub(crate) window: Window,
     /// Granted, but not yet written in a frame, so not yet in `window`.
     pub(crate) unannounced: u64,
+    /// Its credit waits for the network, and so much of it is waiting.
+    pub(crate) is_bulk: bool,
+    pub(crate) withheld: u64,
+    /// What the peer would like `window.granted` to be.
+    pub(crate) asked_to: u64,
     pub(crate) reclaim: Reclaim,
 }
 

@@ -198,6 +198,9 @@ impl Header {
                 Content::CutOff(self.kind == kind::CUT_OFF)
             }
             kind::RECLAIM_SLOTS if self.stream == StreamId::CONNECTION => Content::ReclaimSlots,
+            kind::TIMES if self.stream == StreamId::CONNECTION && bytes.len() >= 16 => {
+                Content::Times { sent: bytes.get_u64(), transit: bytes.get_i64() }
+            }
             kind::RETURN_SLOTS => Content::ReturnSlots(bytes.get_u32()),
             _ => Content::Ignored,
         })

@@ -80,6 +80,8 @@ pub enum Content<B> {
     ReclaimSlots,
     /// The client gives up so many slots, and withdraws its WANT_SLOTS.
     ReturnSlots(u32),
+    /// Begins a write, at `sent` by its sender's clock. `transit` is about the receiver's writes, or zero.
+    Times { sent: u64, transit: i64 },
     /// An optional frame from a later version.
     Ignored,
 }
@@ -111,6 +113,7 @@ pub(crate) mod kind {
     pub(crate) const CUT_OFF: u8 = 0x90;
     pub(crate) const IN_TOUCH: u8 = 0x91;
     pub(crate) const RECLAIM_SLOTS: u8 = 0x92;
+    pub(crate) const TIMES: u8 = 0x98;
 }
 
 impl<B> Frame<B> {
@@ -191,6 +194,9 @@ impl<B> Content<B> {
             Self::CutOff(false) => kind::IN_TOUCH,
             Self::ReclaimSlots => kind::RECLAIM_SLOTS,
             Self::ReturnSlots(count) => put(kind::RETURN_SLOTS, &[&count.to_be_bytes()]),
+            Self::Times { sent, transit } => {
+                put(kind::TIMES, &[&sent.to_be_bytes(), &transit.to_be_bytes()])
+            }
             Self::Ignored => kind::FIRST_OPTIONAL,
         }
     }

@@ -30,7 +30,8 @@ pub fn longest_turn(streams: usize) -> u32 {
 /// The streams that have both a block and the credit to send it (T-41).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(crate) struct Scheduler {
-    new: VecDeque<StreamId>,
+    /// Each with whether it is known to become bulk.
+    new: VecDeque<(StreamId, bool)>,
     bulk: VecDeque<StreamId>,
     /// Blocks that the first bulk stream has sent of its quantum.
     run: u8,
@@ -44,34 +45,44 @@ impl Scheduler {
     }
 
     /// Puts a stream, which has sent `sent` blocks so far, at the back of its queue.
-    pub(crate) fn join(&mut self, id: StreamId, sent: u64) {
-        if sent < PRIORITY_BLOCKS { &mut self.new } else { &mut self.bulk }.push_back(id);
+    pub(crate) fn join(&mut self, id: StreamId, sent: u64, is_bulk: bool) {
+        match sent < PRIORITY_BLOCKS {
+            true => self.new.push_back((id, is_bulk)),
+            false => self.bulk.push_back(id),
+        }
     }
 
-    /// Takes out the stream that sends next.
-    pub(crate) fn next(&mut self) -> Option<StreamId> {
+    pub(crate) fn has_bulk(&self) -> bool {
+        !self.bulk.is_empty() || self.new.iter().any(|it| it.1)
+    }
+
+    /// Takes out the stream that sends next, and says whether that is bulk. It is not, unless bulk `may_go`.
+    pub(crate) fn next(&mut self, may_go: bool) -> Option<(StreamId, bool)> {
+        if !may_go {
+            return self.new.remove(self.new.iter().position(|it| !it.1)?);
+        }
         if self.bulk.is_empty() {
             return self.new.pop_front();
         }
         if self.ahead < MAX_AHEAD
-            && let Some(id) = self.new.pop_front()
+            && let Some(next) = self.new.pop_front()
         {
             self.ahead += 1;
-            return Some(id);
+            return Some(next);
         }
         (self.ahead, self.run) = match self.new.is_empty() {
             true => (0, (self.run + 1) % BULK_QUANTUM),
             false => (self.ahead - (usize::from(MAX_AHEAD) / self.bulk.len()).max(1) as u8, 0),
         };
-        self.bulk.pop_front()
+        self.bulk.pop_front().map(|id| (id, true))
     }
 
     /// Puts back the stream that `next` gave, which has sent a block and has more.
-    pub(crate) fn rejoin(&mut self, id: StreamId, sent: u64) {
+    pub(crate) fn rejoin(&mut self, id: StreamId, sent: u64, is_bulk: bool) {
         if sent > PRIORITY_BLOCKS && self.run != 0 {
             self.bulk.push_front(id);
         } else {
-            self.join(id, sent);
+            self.join(id, sent, is_bulk);
         }
     }
 }

@@ -32,6 +32,8 @@ pub(crate) struct Stream<B> {
     /// Written once `blocks` is empty.
     pub(crate) last: Option<Last>,
 
+    /// Even its first blocks wait for the network.
+    pub(crate) is_bulk: bool,
     pub(crate) in_control_queue: bool,
     pub(crate) is_scheduled: bool,
 }
@@ -65,6 +67,7 @@ impl<B> Stream<B> {
             is_shed: false,
             expected: 0,
             last: None,
+            is_bulk: false,
             in_control_queue: false,
             is_scheduled: false,
         }

@@ -25,6 +25,7 @@ use std::{fmt, mem};
 use keelhaul_queue::Backlog;
 use keelhaul_wire::BLOCK_SIZE;
 use keelhaul_wire::policy::SlotController;
+use keelhaul_wire::policy::{Crowds, Direction};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -38,6 +39,7 @@ pub(crate) use self::page::Buffer;
 pub use self::page::{Block, Page, SharedBlock};
 pub use self::tenant::Quota;
 pub(crate) use self::tenant::{Claim, Tenant};
+use crate::pace_clock::PaceClock;
 
 pub(crate) const PAGE_BYTES: u64 = BLOCK_SIZE as u64;
 
@@ -133,6 +135,9 @@ struct Inner {
     shares: tenant::Tenants,
     links: Mutex<links::Links>,
     lent: loan::Lent,
+    /// The network too is shared by all of a process's connections.
+    crowds: Crowds,
+    pace_clock: PaceClock,
 }
 
 struct Waiter {
@@ -212,7 +217,22 @@ impl Budget {
             shares: tenant::Tenants::default(),
             links: Mutex::default(),
             lent: loan::Lent::default(),
+            crowds: Crowds::default(),
+            pace_clock: PaceClock::new(),
         }))
+    }
+
+    pub(crate) fn pace_clock(&self) -> PaceClock {
+        self.0.pace_clock
+    }
+
+    /// How many blocks of bulk its connections have held to a pace: those sent, and those received.
+    pub fn blocks_paced(&self) -> [u64; 2] {
+        [Direction::Out, Direction::In].map(|direction| self.0.crowds.blocks_paced(direction))
+    }
+
+    pub(crate) fn crowds(&self) -> &Crowds {
+        &self.0.crowds
     }
 
     /// A new account under `tenant`'s, with a connection's share.

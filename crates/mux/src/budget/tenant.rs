@@ -44,7 +44,7 @@ struct Known {
 
 #[derive(Debug, Default)]
 pub(crate) struct Tenant {
-    pub(super) id: keelhaul_queue::Tenant,
+    pub(crate) id: keelhaul_queue::Tenant,
     /// How many of the budget's tenants have a connection.
     connected: Arc<AtomicU64>,
     connections: Limited,

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::SystemTime;
 
 use keelhaul_env::net::TcpStream;
 use keelhaul_tls::Records;
@@ -48,6 +49,10 @@ pub(super) struct Inbox {
     pub(super) kept: Vec<u8>,
     /// Bytes have come since this was last cleared, though perhaps no whole frame.
     pub(super) has_heard: bool,
+    /// Whether the kernel notes when bytes arrive.
+    pub(super) is_timed: bool,
+    /// When the last did, if the last poll took all that there was.
+    pub(super) arrived: Option<SystemTime>,
     cursor: Cursor,
     decoder: Decoder<Buffer>,
 }
@@ -70,7 +75,7 @@ impl Inbox {
         frames: &mut Vec<Frame<Buffer>>,
         quota: ReadQuota,
     ) -> Poll<Result<(), Loss>> {
-        let Self { kept, cursor, decoder, has_heard } = self;
+        let Self { kept, cursor, decoder, has_heard, is_timed, arrived } = self;
         if cursor.decode(kept, records, decoder, frames, quota)?.is_ready() {
             return Poll::Ready(Ok(()));
         }
@@ -82,9 +87,14 @@ impl Inbox {
         SCRATCH.with_borrow_mut(|scratch| {
             let (start, most) = (kept.len(), kept.len() + quota.bytes);
             scratch.resize(scratch.len().max(most), 0);
-            let mut read = ReadBuf::new(&mut scratch[start..most]);
-            ready!(Pin::new(&mut *tcp).poll_read(cx, &mut read))?;
-            let end = start + read.filled().len();
+            let (length, at) = if *is_timed {
+                ready!(tcp.poll_read_timed(cx, &mut scratch[start..most]))?
+            } else {
+                let mut read = ReadBuf::new(&mut scratch[start..most]);
+                ready!(Pin::new(&mut *tcp).poll_read(cx, &mut read))?;
+                (read.filled().len(), None)
+            };
+            let end = start + length;
             if end == start {
                 return Poll::Ready(Err(Loss::HungUp));
             }
@@ -93,6 +103,7 @@ impl Inbox {
             bytes[..start].copy_from_slice(kept);
             let decoded = cursor.decode(bytes, records, decoder, frames, quota)?;
             *kept = cursor.keep(bytes);
+            *arrived = at.filter(|_| decoded.is_pending());
             match decoded {
                 Poll::Ready(()) => Poll::Ready(Ok(())),
                 // After a short read this makes no system call, and only asks to be woken.

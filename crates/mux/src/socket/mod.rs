@@ -7,8 +7,9 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll};
+use std::time::{Duration, SystemTime};
 
-use keelhaul_env::net::TcpStream;
+use keelhaul_env::net::{Figures, TcpStream};
 use keelhaul_tls::{Negotiated, Records};
 use keelhaul_wire::Frame;
 use rustls::pki_types::{CertificateDer, ServerName};
@@ -85,6 +86,21 @@ impl Socket {
     /// Whether any byte has come since the last call.
     pub(crate) fn has_heard(&mut self) -> bool {
         std::mem::take(&mut self.inbox.has_heard)
+    }
+
+    /// Has the kernel note when bytes arrive, and says whether it will.
+    pub(crate) fn note_arrivals(&mut self) -> bool {
+        self.inbox.is_timed = self.tcp.note_arrivals();
+        self.inbox.is_timed
+    }
+
+    /// When the last of the bytes that have just been read arrived, if that is known.
+    pub(crate) fn take_arrival(&mut self) -> Option<SystemTime> {
+        self.inbox.arrived.take()
+    }
+
+    pub(crate) fn figures(&self) -> Option<Figures> {
+        self.tcp.figures()
     }
 
     fn poll_frames(
@@ -164,7 +180,7 @@ impl Socket {
     }
 }
 
-const LOCAL_ROUND_TRIP: std::time::Duration = std::time::Duration::from_micros(500);
+const LOCAL_ROUND_TRIP: Duration = Duration::from_micros(500);
 
 fn tune(tcp: &TcpStream) -> io::Result<()> {
     tcp.set_nodelay(true)?;

@@ -37,11 +37,16 @@ impl State {
         self.liveness.heard(now);
         for frame in frames {
             let id = frame.stream;
-            if let Content::Data { block, .. } = &frame.content {
-                self.flow.on_received(block.len(), now);
-                if self.liveness.should_acknowledge(now) {
-                    self.ping(now);
+            match &frame.content {
+                Content::Data { block, .. } => {
+                    self.flow.on_received(block.len(), now);
+                    if self.liveness.should_acknowledge(now) {
+                        self.ping(now);
+                    }
                 }
+                &Content::Times { sent, transit } => self.times.on_frame(sent, transit),
+                &Content::Pong(number) => self.pace.iter_mut().for_each(|it| it.on_pong(number)),
+                _ => {}
             }
             match self.wire.handle(frame)? {
                 Some(Event::Opened { request, drawn, is_reserved, .. }) => {
@@ -184,12 +189,17 @@ impl State {
         let (streams, slack) = (self.streams.len(), self.liveness.slack());
         for (&id, entry) in &mut self.streams {
             let moved_at = self.flow.received_within_turn(entry.served_at, streams);
-            if is_patient && moved_at.is_some_and(|at| Flow::is_recent(at, slack, now)) {
+            if is_patient && moved_at.is_some_and(|at| Flow::is_recent(at, slack, now))
+                || self.wire.kept_waiting(id) > 0
+            {
                 entry.receiver.iter_mut().for_each(|it| it.window.on_queued());
             }
             let pages = entry.receiver.as_ref().map_or(0, |it| it.occupancy().credit);
             debug_assert_eq!(self.wire.promised(id), pages.into(), "credit is memory (T-24)");
-            if entry.receiver.as_mut().is_some_and(|it| it.tick(shortage)) {
+            if let Some(receiver) = &mut entry.receiver
+                && receiver.tick(shortage)
+            {
+                receiver.forfeit(self.wire.drop_withheld(id));
                 self.wire.reclaim(id);
             }
         }
@@ -209,6 +219,7 @@ impl State {
             self.stream(id).as_mut().map(StreamState::renew);
         }
         self.supply_starving(cx);
+        self.give_leave(batch.is_some(), cx);
         // Answers first, so that the slots which they free can leave in the same write.
         let mut is_writing = false;
         if let Some(batch) = &mut batch {
@@ -222,6 +233,7 @@ impl State {
         if let Some(batch) = &mut batch {
             let streams_before = self.streams.len();
             self.fill(batch);
+            self.finish_paced(batch, cx);
             if self.streams.len() < streams_before {
                 // Their slots came free too late for this batch.
                 self.wakers.due.push(cx.waker().clone());
@@ -259,8 +271,16 @@ impl State {
     }
 
     fn fill(&mut self, batch: &mut Batch) {
+        self.fill_while(batch, |_, batch| !batch.is_full());
+    }
+
+    pub(super) fn fill_while(
+        &mut self,
+        batch: &mut Batch,
+        goes_on: impl Fn(&Self, &Batch) -> bool,
+    ) {
         let mut bytes = 0;
-        while !batch.is_full()
+        while goes_on(self, batch)
             && let Some(frame) = self.wire.poll_frame()
         {
             let id = frame.stream;
@@ -272,7 +292,13 @@ impl State {
                 }
                 Content::End(_) => _ = self.streams.get_mut(&id).map(|entry| entry.end_sent = true),
                 Content::Close { .. } => self.retire(id),
+                &Content::Ping(number) => self.pace.iter_mut().for_each(|it| it.on_ping(number)),
                 _ => {}
+            }
+            if batch.is_empty()
+                && let Some(times) = self.times.frame()
+            {
+                batch.push(Frame::connection(times));
             }
             batch.push(frame);
         }

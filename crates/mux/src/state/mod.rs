@@ -13,12 +13,15 @@ mod entry;
 mod flow;
 mod frames;
 mod liveness;
+mod pace;
+mod pacing;
 mod receiver;
 mod server;
 mod stream;
 mod supply;
 #[cfg(test)]
 mod tests;
+mod times;
 
 use std::mem;
 use std::sync::Arc;
@@ -38,10 +41,12 @@ use self::entry::{Entry, Interest};
 use self::flow::Flow;
 pub(crate) use self::frames::Arrival;
 use self::liveness::Liveness;
+use self::pace::Pace;
 use self::receiver::Receiver;
 use self::server::ServerEnd;
 pub(crate) use self::stream::StreamState;
 use self::supply::Supply;
+use self::times::Times;
 use crate::budget::{Account, Block, Budget, Charge, Class, OwnPage};
 use crate::{Config, Credit, Error, Loss, Open, StreamSnapshot};
 
@@ -63,6 +68,9 @@ pub(crate) struct State {
     backlog: Backlog,
     pub(crate) liveness: Liveness,
     flow: Flow,
+    pub(crate) times: Times,
+    /// `None` unless this end paces bulk.
+    pub(crate) pace: Option<Box<Pace>>,
     ticked_at: Instant,
     /// See [`Probe::set_held`](crate::Probe::set_held).
     is_held: bool,
@@ -121,6 +129,8 @@ impl Shared {
             streams: FxHashMap::default(),
             liveness: Liveness::new(config, now),
             flow: Flow::new(now),
+            times: Times::default(),
+            pace: None,
             ticked_at: now,
             is_held: false,
             peer_goaway: None,
@@ -322,6 +332,7 @@ impl State {
             self.end_stream(id, error);
         }
         self.supply.queue_entry = None;
+        self.end_pacing();
         if let End::Server(server) = &mut self.wire {
             server.close();
         }

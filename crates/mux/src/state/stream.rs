@@ -123,6 +123,9 @@ impl StreamState<'_> {
 
     /// Has the stream's credit come from under `small`, if it has had none yet.
     pub(crate) fn treat_as_small(&mut self, small: &Account) {
+        if self.wire.expect_small(self.id) {
+            self.wakers.wake_driver();
+        }
         if self.entry.expects_blocks() {
             match &mut self.entry.receiver {
                 Some(receiver) => receiver.move_under(small),
@@ -136,6 +139,10 @@ impl StreamState<'_> {
     pub(crate) fn decline_body(&mut self) -> bool {
         self.entry.declines_body = self.entry.receiver.is_none();
         self.entry.declines_body
+    }
+
+    pub(crate) fn peer_wants(&self) -> u32 {
+        self.entry.peer_wants().max(self.wire.kept_waiting(self.id))
     }
 
     pub(crate) fn keep_credit(&mut self, blocks: u32) {
@@ -205,6 +212,10 @@ impl StreamState<'_> {
             Some(trailer) => self.end(trailer),
             None => self.wakers.wake_driver(),
         }
+    }
+
+    pub(crate) fn mark_bulk(&mut self) {
+        self.wire.mark_bulk(self.id);
     }
 
     pub(crate) fn send(&mut self, block: Block) -> Result<(), Error> {

@@ -53,6 +53,11 @@ impl Stream {
         self.account.get_or_init(|| self.shared.account.child())
     }
 
+    /// Says, before any block is queued, that this end will send more than a small body.
+    pub fn mark_bulk(&self) {
+        self.with(|state| state.mark_bulk());
+    }
+
     /// Whether it was opened in a slot that is reserved for small operations (T-19).
     pub fn is_in_reserved_slot(&self) -> bool {
         self.with(|state| state.entry.is_reserved)
@@ -89,7 +94,7 @@ impl Stream {
 
     /// How many blocks the peer says that it has ready, and lacks credit for.
     pub fn peer_wants(&self) -> u32 {
-        self.with(|state| state.entry.peer_wants())
+        self.with(|state| state.peer_wants())
     }
 
     /// How many blocks the peer has been given credit for, that have yet to arrive.

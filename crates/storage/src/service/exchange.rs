@@ -59,12 +59,8 @@ impl Exchange {
 }
 
 pub(super) async fn pages_to_send(stream: &ServerStream, most: u32) -> Result<Vec<Page>, Error> {
-    let room = loop {
-        match stream.room(0).await.map_err(cancelled)? {
-            0 => stream.flushed().await.map_err(cancelled)?,
-            room => break room,
-        }
-    };
+    // The reader has memory for them, and gives the credit only as the network has room.
+    let room = stream.ready(most).await.map_err(cancelled)?;
     tokio::select! {
         biased;
         lease = stream.account().lease(most.min(room)) => Ok(pages_of(lease)),

@@ -215,7 +215,7 @@ impl StorageService {
         first_block: u32,
         lease: Lease,
     ) -> Result<Rows, Error> {
-        let dial = || self.dial(source.node);
+        let dial = async || self.dial(source.node).await.inspect(Connection::pace);
         let link = source.link.get_or_init(dial).await.clone()?;
         let count = lease.pages();
         let (id, column, urgent) = (chunk.id, chunk.column_id(), source.is_urgent);

@@ -42,7 +42,10 @@ impl<B> ClientConnection<B> {
         self.reserved.used += u32::from(is_reserved);
         let id = StreamId(self.slots.opened);
         self.streams.insert(id, Box::new(Stream::new()));
+        let is_bulk = self.hold.is_some();
         self.change(id, |stream| {
+            stream.is_bulk = is_bulk;
+            stream.inflow.iter_mut().for_each(|flow| flow.is_bulk = is_bulk);
             (stream.request, stream.is_reserved) = (Some(request), is_reserved)
         });
         Some(id)

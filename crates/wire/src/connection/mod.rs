@@ -1,9 +1,10 @@
 //! The connection after its handshake: what the application may ask of it at either end.
 //!
 //! [`client`] and [`server`] have what only one end may ask, [`receive`] has what the peer may ask,
-//! and [`transmit`] what is written when.
+//! [`transmit`] what is written when, and [`hold`] what waits for the network.
 
 mod client;
+mod hold;
 mod receive;
 mod server;
 mod transmit;
@@ -13,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 
 pub use self::client::ClientConnection;
+use self::hold::Hold;
 pub use self::receive::Event;
 pub use self::server::ServerConnection;
 use crate::credit::Reclaim;
@@ -61,6 +63,8 @@ pub struct Connection<B> {
     /// Set when either side goes away: no later stream is processed.
     last_stream: Option<StreamId>,
     frame_allowance: u32,
+    /// `None` unless this end paces bulk.
+    hold: Option<Box<Hold>>,
 }
 
 /// Stream slots are credit too, counted by stream number, less the streams in reserved slots.
@@ -125,6 +129,7 @@ impl<B> Connection<B> {
             goaway: None,
             last_stream: None,
             frame_allowance: MAX_UNPRODUCTIVE_FRAMES,
+            hold: None,
         }
     }
 
@@ -218,6 +223,9 @@ impl<B> Connection<B> {
     /// Lets the peer send `blocks` more, for which the caller has memory. On
     /// [`StreamId::CONNECTION`], a server adds to the opening allowance.
     pub fn grant(&mut self, id: StreamId, blocks: u32) {
+        if self.withhold(id, blocks) {
+            return;
+        }
         self.change(id, |stream| {
             stream.inflow.as_mut().map(|flow| flow.unannounced += u64::from(blocks))
         });
@@ -325,7 +333,7 @@ impl<B> Connection<B> {
     /// How many more blocks may be reported for the stream: what memory must stand behind.
     pub fn promised(&self, id: StreamId) -> u64 {
         let flow = self.streams.get(&id).and_then(|stream| stream.inflow.as_ref());
-        flow.map_or(0, |flow| flow.window.available() + flow.unannounced)
+        flow.map_or(0, |flow| flow.window.available() + flow.unannounced + flow.withheld)
     }
 
     /// The connection's own windows.
@@ -343,7 +351,7 @@ impl<B> Connection<B> {
         }
         if !stream.is_scheduled && stream.can_send() {
             stream.is_scheduled = true;
-            self.scheduler.join(id, stream.sent());
+            self.scheduler.join(id, stream.sent(), stream.is_bulk);
         }
         Some(result)
     }

@@ -120,7 +120,7 @@ impl<B> Connection<B> {
                 self.slots.returned += count;
                 Ok(Some(Event::SlotsWanted(StreamId::CONNECTION)))
             }
-            Content::Ignored => Ok(None),
+            Content::Times { .. } | Content::Ignored => Ok(None),
         }
     }
 
@@ -188,7 +188,8 @@ impl<B> Connection<B> {
             _ => return Err(Violation::Overrun),
         }
         let mut stream = Box::new(Stream::new());
-        stream.inflow.get_or_insert_default().window.granted = drawn.into();
+        let inflow = stream.inflow.get_or_insert_default();
+        (inflow.window.granted, inflow.is_bulk) = (drawn.into(), self.hold.is_some() && drawn == 0);
         stream.outflow.get_or_insert_default().window.granted = credit.into();
         self.balance.outgoing.granted += u64::from(credit);
         self.streams.insert(id, stream);
@@ -212,6 +213,9 @@ impl<B> Connection<B> {
         self.advance(id, ReceiveState::Body)?;
         let flow = self.streams.get_mut(&id).and_then(|stream| stream.inflow.as_mut());
         let wanted = flow.is_some();
+        if let Some(hold) = &mut self.hold {
+            hold.received += u32::from(flow.as_ref().is_some_and(|it| it.is_bulk));
+        }
         self.balance.receive(flow)?;
         Ok(wanted.then_some(Event::Block { id, checksum, block }))
     }
@@ -231,9 +235,12 @@ impl<B> Connection<B> {
         Some(Event::Closed { id, code, payload })
     }
 
-    fn on_want<R>(&self, id: StreamId, granted: u64, blocks: u32) -> Option<Event<R>> {
-        let flow = self.streams.get(&id)?.inflow.as_ref()?;
-        let answered = granted < flow.window.granted + flow.unannounced;
+    fn on_want<R>(&mut self, id: StreamId, granted: u64, blocks: u32) -> Option<Event<R>> {
+        let flow = self.streams.get_mut(&id)?.inflow.as_mut()?;
+        let answered = granted < flow.window.granted + flow.unannounced + flow.withheld;
+        if flow.is_bulk {
+            flow.asked_to = granted.min(flow.window.granted) + u64::from(blocks.max(1));
+        }
         Some(Event::Wanted { id, blocks, answered })
     }
 

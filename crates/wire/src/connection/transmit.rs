@@ -132,7 +132,8 @@ impl<B> Connection<B> {
 
     fn poll_block(&mut self) -> Option<Frame<B>> {
         loop {
-            let id = self.scheduler.next()?;
+            let (id, is_bulk) =
+                self.scheduler.next(self.hold.as_ref().is_none_or(|it| it.may_send()))?;
             let Some(stream) = self.streams.get_mut(&id) else { continue };
             stream.is_scheduled = false;
             // Its credit or its blocks may have been taken back while it waited.
@@ -142,10 +143,13 @@ impl<B> Connection<B> {
             };
             let Some((checksum, block)) = stream.blocks.pop_front() else { continue };
             self.balance.spend(flow);
+            if let Some(hold) = &mut self.hold {
+                hold.sent += u32::from(is_bulk);
+            }
 
             if stream.can_send() {
                 stream.is_scheduled = true;
-                self.scheduler.rejoin(id, stream.sent());
+                self.scheduler.rejoin(id, stream.sent(), stream.is_bulk);
             } else {
                 self.change(id, |_| ());
             }

@@ -5,10 +5,12 @@
 //! [`SlotController`] for streams. A controller holds no memory and reads no clock. Its caller tells
 //! it what has happened, and calls its `tick` once every [`TICK`]. It answers with the credit that
 //! is due, of which the caller grants as much as it has memory for. A [`BacklogController`] applies
-//! the same rule for idle credit to the blocks that a sender has queued for its socket.
+//! the same rule for idle credit to the blocks that a sender has queued for its socket. A [`Pacer`]
+//! holds blocks and credit back while the network has a queue.
 
 mod allowance;
 mod backlog;
+mod pace;
 mod slots;
 mod window;
 
@@ -16,6 +18,7 @@ use std::time::Duration;
 
 pub use self::allowance::AllowanceController;
 pub use self::backlog::BacklogController;
+pub use self::pace::{Crowds, Direction, Mark, Pacer};
 pub use self::slots::{SlotController, SlotDemand};
 pub use self::window::{Bounds, Occupancy, WindowController};
 

@@ -5,6 +5,7 @@
 mod harness;
 mod model;
 mod order;
+mod pace;
 mod pair;
 mod policy;
 mod properties;

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use keelhaul_wire::{Code, Content, StreamId};
 
 use crate::harness::endpoint::ALLOWANCE;
-use crate::pair::{ONE, Server, Wire, drain, frame, name, pair, pass, queue};
+use crate::pair::{Client, ONE, Server, Wire, drain, frame, name, pair, pass, queue};
 
 const EMPTY: Bytes = Bytes::new();
 
@@ -169,4 +169,54 @@ fn t_18_t_40_only_the_latest_of_each_reply_waits_for_the_socket() {
         frame(0, Content::Pong(1000)),
     ];
     assert_eq!(drain(&mut server), expected);
+}
+
+/// A server that paces, with so many streams that have ample credit for its blocks.
+fn pacing_pair(streams: u32) -> (Client, Server) {
+    let (mut client, mut server) = pair(0);
+    server.hold_bulk();
+    server.grant_slots(streams);
+    pass(&mut server, &mut client);
+    for _ in 0..streams {
+        let id = client.open(EMPTY).unwrap();
+        client.grant(id, 1000);
+    }
+    pass(&mut client, &mut server);
+    (client, server)
+}
+
+#[test]
+fn t_71_only_bulk_waits_for_the_network() {
+    let (_, mut server) = pacing_pair(2);
+    server.mark_bulk(ONE);
+    server.limit_bulk(Some(0));
+    (1..=2).for_each(|id| queue(&mut server, StreamId(id), 20));
+    assert_eq!(Vec::from_iter(drain(&mut server).iter().map(|it| it.stream.0)), [2; 16]);
+    server.limit_bulk(Some(3));
+    assert_eq!(names(&mut server), ["DATA"; 3]);
+    assert_eq!(server.limit_bulk(None), 3);
+    assert_eq!(drain(&mut server).len(), 21);
+}
+
+#[test]
+fn t_71_credit_for_bulk_is_released_as_it_is_asked_for_and_counts_until_it_is_spent() {
+    let (mut client, mut server) = pacing_pair(2);
+    (1..=2).for_each(|id| server.grant(StreamId(id), 8));
+    assert!(server.expect_small(StreamId(2)));
+    pass(&mut server, &mut client);
+    assert_eq!([1, 2].map(|id| client.credit(StreamId(id))), [0, 8]);
+    assert_eq!((server.promised(ONE), server.release_credit(8, (8, 0))), (8, None));
+
+    queue(&mut client, ONE, 3);
+    pass(&mut client, &mut server);
+    assert_eq!(server.kept_waiting(ONE), 3);
+    let (blocks, mark) = server.release_credit(8, (8, 0)).unwrap();
+    pass(&mut server, &mut client);
+    assert_eq!((blocks, server.missing(mark)), (3, 3));
+    pass(&mut client, &mut server);
+    assert_eq!((server.missing(mark), server.count_bulk_received()), (0, 3));
+
+    server.release_all_credit();
+    pass(&mut server, &mut client);
+    assert_eq!(client.credit(ONE), 5);
 }

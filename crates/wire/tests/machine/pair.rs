@@ -69,6 +69,7 @@ pub(crate) fn name(content: &Content<Vec<u8>>) -> &'static str {
         Content::ReturnSlots(_) => "RETURN_SLOTS",
         Content::CutOff(true) => "CUT_OFF",
         Content::CutOff(false) => "IN_TOUCH",
+        Content::Times { .. } => "TIMES",
         Content::Ignored => "optional",
     }
 }

@@ -45,6 +45,7 @@ const (
 	CutOff        Type = 0x90
 	InTouch       Type = 0x91
 	ReclaimSlots  Type = 0x92
+	Times         Type = 0x98
 )
 
 // Frame is any frame. A and B are its numeric fields, in the order of T-6's table.
@@ -95,7 +96,14 @@ var layouts = [Optional + 1]layout{
 	Optional:      {"optional", anyStream, 0, 0, 0, MaxMessage},
 }
 
-func (t Type) layout() *layout { return &layouts[min(t, Optional)] }
+var timesLayout = layout{"TIMES", anyStream, 8, 8, 0, MaxMessage - 16}
+
+func (t Type) layout() *layout {
+	if t == Times {
+		return &timesLayout
+	}
+	return &layouts[min(t, Optional)]
+}
 
 func (t Type) String() string {
 	switch t {
@@ -128,6 +136,9 @@ type Header struct {
 // ParseHeader checks all that can be checked before the payload is read.
 func ParseHeader(raw [HeaderSize]byte) (Header, error) {
 	h := Header{Type(raw[0]), binary.BigEndian.Uint32(raw[4:]), int(binary.BigEndian.Uint16(raw[2:]))}
+	if h.Type == Times && (h.Length < 16 || h.Stream != 0) {
+		h.Type = Optional // T-70
+	}
 	l := h.Type.layout()
 	switch rest := h.Length - l.a - l.b; {
 	case l.name == "":
@@ -144,7 +155,7 @@ func ParseHeader(raw [HeaderSize]byte) (Header, error) {
 func (h Header) Parse(payload []byte) (Frame, error) {
 	l := h.Type.layout()
 	f := Frame{h.Type, h.Stream, parseUint(payload[:l.a]), parseUint(payload[l.a:][:l.b]), payload[l.a+l.b:]}
-	if counts := h.Type >= WindowUpdate; counts && max(f.A, f.B) > maxCounter {
+	if counts := h.Type >= WindowUpdate && h.Type < Optional; counts && max(f.A, f.B) > maxCounter {
 		return f, BadCounter
 	}
 	return f, nil

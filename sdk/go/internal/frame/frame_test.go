@@ -19,7 +19,8 @@ type vector struct {
 		Type, Bytes                                                     string
 		Stream                                                          uint32
 		Last, Count, Number, Limit, Drawn, Checksum, Granted, Forfeited uint64
-		Code, Credit, Blocks                                            uint64
+		Transit                                                         int64
+		Code, Credit, Blocks, Sent                                      uint64
 		ConnectionGranted                                               uint64 `json:"connection_granted"`
 		ConnectionForfeited                                             uint64 `json:"connection_forfeited"`
 	}
@@ -49,8 +50,8 @@ func TestTheSharedVectors(t *testing.T) {
 	}
 	for _, v := range vectors.Valid {
 		want := v.Frame
-		a := want.Last + want.Count + want.Number + want.Limit + want.Drawn + want.Checksum + want.Granted + want.Forfeited
-		b := want.Credit + want.Blocks + want.ConnectionGranted + want.ConnectionForfeited
+		a := want.Last + want.Count + want.Number + want.Limit + want.Drawn + want.Checksum + want.Granted + want.Forfeited + want.Sent
+		b := want.Credit + want.Blocks + want.ConnectionGranted + want.ConnectionForfeited + uint64(want.Transit)
 		if want.Type == "CLOSE" {
 			a = want.Code
 		} else {

@@ -107,6 +107,7 @@ type Conn struct {
 	ahead       int       // blocks that fresh has sent while bulk waited, and that bulk's have not made up for
 	closes      []frame.Frame
 	flow        flow
+	times       times
 
 	allowance     sendWindow
 	sendGranted   uint64

@@ -6,6 +6,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -28,7 +29,11 @@ func Connect(ctx context.Context, address string) (net.Conn, error) {
 // A gateway's refusal is a *Closed.
 func Greet(ctx context.Context, raw net.Conn, roots *x509.CertPool, hello []byte, memory *budget.Budget) (*Conn, []byte, error) {
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
-	socket := &batchingSocket{Conn: raw, in: bufio.NewReaderSize(raw, 128<<10)}
+	timed, source := timeReads(raw), io.Reader(raw)
+	if timed != nil {
+		source = timed
+	}
+	socket := &batchingSocket{Conn: raw, in: bufio.NewReaderSize(source, 128<<10)}
 	link := secureLink{socket: socket, Conn: tls.Client(socket, &tls.Config{
 		RootCAs:                     roots,
 		ServerName:                  gatewayName,
@@ -48,6 +53,7 @@ func Greet(ctx context.Context, raw net.Conn, roots *x509.CertPool, hello []byte
 	socket.listener.Store(c)
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.times.socket = timed
 	c.timePing() // Lag compares with the best round trip, so it needs one from before any trouble
 	return c, welcome, nil
 }

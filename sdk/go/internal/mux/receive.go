@@ -78,6 +78,9 @@ func (c *Conn) onControl(f frame.Frame) error {
 		c.slotsReclaimed = true
 		signal(c.wake)
 	}
+	if f.Type == frame.Times {
+		c.times.onFrame(f)
+	}
 	if f.Type >= frame.Optional {
 		return nil // T-7
 	}

@@ -2,6 +2,11 @@
 
 package mux
 
-import "syscall"
+import (
+	"net"
+	"syscall"
+)
 
 func shortenQueue(_, _ string, _ syscall.RawConn) error { return nil }
+
+func timeReads(net.Conn) timedReader { return nil }

@@ -36,9 +36,11 @@ func (c *Conn) transmit() {
 			return
 		}
 		out = out[:0]
+		c.times.reserve(&out)
 		c.addControl(&out)
 		c.addOpens(&out)
 		c.addBlocks(&out)
+		c.times.complete(&out)
 		c.mu.Unlock()
 
 		if len(out) == 0 {

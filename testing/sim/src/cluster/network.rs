@@ -87,6 +87,7 @@ struct End {
     state: State,
     outgoing: Pipe,
     unread: Queue,
+    arrived_at: Duration,
     has_peer_finished: bool,
     reader: Option<Waker>,
     writer: Option<Waker>,
@@ -216,6 +217,7 @@ impl Network {
                 state: State::Open,
                 outgoing: Pipe { unsent_limit: 4 << 20, ..Pipe::default() },
                 unread: Queue::default(),
+                arrived_at: Duration::ZERO,
                 has_peer_finished: false,
                 reader: None,
                 writer: None,
@@ -325,6 +327,7 @@ impl Network {
         }
         *self.carried.entry((here, there)).or_default() += length as u64;
         pipe.unsent.drain(length, |piece| peer.unread.push(piece));
+        peer.arrived_at = kernel::now();
         if pipe.is_finishing && pipe.unsent.len == 0 {
             (pipe.has_finished, peer.has_peer_finished) = (true, true);
         }
@@ -412,6 +415,10 @@ impl simulated::Socket for Socket {
         }
         end.reader = Some(cx.waker().clone());
         Poll::Pending
+    }
+
+    fn since_arrival(&self) -> Duration {
+        kernel::now().saturating_sub(network().ends[self.0].arrived_at)
     }
 
     fn try_write(&self, bytes: &[u8]) -> io::Result<usize> {

@@ -1,0 +1,260 @@
+//! How much bulk may be in the network, so that its queues stay short.
+//!
+//! One end of a connection paces both directions: it holds back its own blocks, and the credit for its
+//! peer's. A direction is free until its [`gauge`] has shown a standing queue. From then on it has a
+//! [window](lane) of its own, and takes turns in one that it [shares](crowd) with the process's other
+//! connections that meet that queue. Times are seconds of the wall clock, which decides only speed.
+
+mod crowd;
+mod gauge;
+mod lane;
+mod terms;
+mod way;
+
+use std::task::Waker;
+
+pub use self::crowd::Crowds;
+use self::gauge::Gauge;
+use self::lane::{WIDE, target};
+pub use self::terms::{Direction, Mark};
+use self::way::{Setting, Way};
+
+/// A queue counts as standing once it has been this much over the target, for so long and so many samples.
+const STANDING: (f64, f64, u32) = (0.0008, 0.02, 4);
+
+/// A connection that has had no sample for this long knows nothing of its path, and goes by the crowd's.
+const STALE_AFTER: f64 = 2.0;
+
+/// While bulk moves freely, the peer is pinged if there has been no sample for this long.
+const PROBE_AFTER: f64 = 0.02;
+
+/// For how long a wait here explains that something is late.
+const LATELY: f64 = 0.5;
+
+/// How often TCP's figures are worth reading again.
+const KERNEL_EVERY: f64 = 0.01;
+
+/// What is known of a direction, whether or not it is paced.
+#[derive(Clone, Copy, Debug, Default)]
+struct Watch {
+    sampled_at: f64,
+    moved_at: f64,
+    held_at: f64,
+    /// Since when every sample has shown a queue, how many have, and how many blocks have moved.
+    queue: Option<(f64, u32, u32)>,
+}
+
+/// Decides when one connection's bulk may move.
+#[derive(Debug)]
+pub struct Pacer {
+    crowds: Crowds,
+    tenant: u64,
+    gauge: Gauge,
+    watches: [Watch; 2],
+    ways: [Option<Box<Way>>; 2],
+    pinged_at: f64,
+    kernel_at: f64,
+    woken: Vec<Waker>,
+}
+
+impl Pacer {
+    /// For a connection that takes its turns among those of `tenant`.
+    pub fn new(crowds: Crowds, tenant: u64) -> Self {
+        let (gauge, watches, ways, pinged_at, kernel_at, woken) = Default::default();
+        Self { crowds, tenant, gauge, watches, ways, pinged_at, kernel_at, woken }
+    }
+
+    /// Whether bulk needs leave to move that way.
+    pub fn is_holding(&self, direction: Direction) -> bool {
+        self.ways[direction as usize].is_some()
+    }
+
+    /// Whether bulk has had to wait here lately, and goes on moving.
+    pub fn is_delaying(&self, direction: Direction, now: f64) -> bool {
+        let watch = self.watches[direction as usize];
+        self.is_holding(direction) && now - watch.held_at.min(watch.moved_at) < LATELY
+    }
+
+    /// The window of a direction that is held, in blocks.
+    pub fn window(&self, direction: Direction) -> Option<u32> {
+        self.ways[direction as usize].as_ref().map(|it| it.lane.window.round() as u32)
+    }
+
+    /// How much credit a stream may get beyond what its sender has asked for. Asking takes a round trip.
+    pub fn credit_ahead(&self) -> u32 {
+        self.window(Direction::In).filter(|it| f64::from(*it) > WIDE).unwrap_or(0)
+    }
+
+    /// Says that bulk is waiting, and gives how many blocks may go, if there is a limit. With none, it is
+    /// worth asking again when a frame has come, when `waker` is woken, or when it is [`due`](Self::due).
+    pub fn ask(&mut self, direction: Direction, waker: &Waker, now: f64) -> Option<u32> {
+        let (way, watch, mut at) = self.parts(direction, now);
+        if way.is_none() && now - watch.sampled_at > STALE_AFTER {
+            watch.sampled_at = now;
+            if at.crowds.lock(direction, Crowds::class_of(at.base)).is_pressed(now) {
+                *way = Some(Box::new(Way::new(direction, 0.0, None, &at)));
+            }
+        }
+        let leave = way.as_mut()?.ask(waker, &mut at);
+        if leave == 0 {
+            watch.held_at = now;
+        }
+        Some(leave)
+    }
+
+    /// So many blocks that had leave have gone, or have been given credit.
+    pub fn spend(&mut self, direction: Direction, blocks: u32, mark: Mark, now: f64) {
+        self.ways[direction as usize].iter_mut().for_each(|way| way.spend(blocks, mark, now));
+    }
+
+    /// The same where nothing will show that they have arrived. They count for a round trip.
+    pub fn spend_blindly(&mut self, direction: Direction, blocks: u32, now: f64) {
+        let base = self.gauge.base();
+        self.ways[direction as usize]
+            .iter_mut()
+            .for_each(|way| way.spend_blindly(blocks, base, now));
+    }
+
+    /// For a peer that does not even answer pings, takes the outward queue from TCP's figures, if they are `sound`.
+    pub fn go_by_kernel(&mut self, is_sound: bool, now: f64) {
+        let delay = if is_sound { self.gauge.kernel_delay() / 2.0 } else { 0.0 };
+        self.on_delays([Some(delay), None], now);
+    }
+
+    /// So many blocks of bulk have left or arrived. Returns whether to ping, to learn of the queue.
+    pub fn on_moved(&mut self, direction: Direction, blocks: u32, now: f64) -> bool {
+        let watch = &mut self.watches[direction as usize];
+        watch.moved_at = now;
+        watch.queue.iter_mut().for_each(|it| it.2 = it.2.saturating_add(blocks));
+        now - watch.sampled_at.max(self.pinged_at) > PROBE_AFTER && !self.is_holding(direction)
+    }
+
+    /// Whether the peer sends times. If not, only pings can measure the queue.
+    pub fn has_times(&self) -> bool {
+        self.gauge.has_transits()
+    }
+
+    /// No more can go for now, whatever leave there is.
+    pub fn give_back(&mut self, direction: Direction, now: f64) {
+        let (way, _, mut at) = self.parts(direction, now);
+        way.iter_mut().for_each(|way| way.give_back(&mut at));
+    }
+
+    /// Gives back the leave that has not been used, though bulk may still be waiting.
+    pub fn end_turn(&mut self, direction: Direction, now: f64) {
+        let (way, _, mut at) = self.parts(direction, now);
+        way.iter_mut().for_each(|way| way.end_turn(&mut at));
+    }
+
+    /// Counts off what has arrived. `missing` says how many blocks before a mark have not.
+    pub fn settle(&mut self, missing: impl Fn(Mark) -> u64, now: f64) {
+        for direction in [Direction::Out, Direction::In] {
+            let (way, watch, mut at) = self.parts(direction, now);
+            way.iter_mut().for_each(|way| way.settle(&missing, &mut at));
+            if let Some(way) = way.take_if(|way| way.class != Crowds::class_of(at.base)) {
+                // It was dialled through a queue, which passed for distance.
+                way.end(&mut at);
+                *watch = Watch::default();
+            }
+            way.take_if(|way| way.is_calm(at.base, now))
+                .into_iter()
+                .for_each(|way| way.end(&mut at));
+        }
+    }
+
+    /// When to [settle](Self::settle) and [ask](Self::ask) again, though nothing has happened.
+    pub fn due(&self) -> Option<f64> {
+        let times = self.ways.iter().flatten().filter_map(|way| way.due(self.gauge.base()));
+        times.reduce(f64::min)
+    }
+
+    /// Other connections whose turn has come. The caller must wake them.
+    pub fn woken(&mut self) -> impl Iterator<Item = Waker> {
+        self.woken.drain(..)
+    }
+
+    /// The connection has ended.
+    pub fn end(&mut self) {
+        for direction in [Direction::Out, Direction::In] {
+            let (way, _, mut at) = self.parts(direction, 0.0);
+            way.take().into_iter().for_each(|way| way.end(&mut at));
+        }
+    }
+
+    /// Whether TCP's figures should be [given](Self::on_kernel) before the next frames.
+    pub fn wants_kernel(&self, now: f64) -> bool {
+        let is_needed = self.ways.iter().any(Option::is_some)
+            || self.watches.iter().any(|it| it.queue.is_some());
+        is_needed && now - self.kernel_at > KERNEL_EVERY || self.kernel_at == 0.0
+    }
+
+    /// TCP's smoothed round trip and its shortest, if the system tells.
+    pub fn on_kernel(&mut self, round_trips: Option<(f64, f64)>, now: f64) {
+        round_trips.inspect(|it| self.gauge.on_kernel(it.0, it.1));
+        self.kernel_at = now;
+    }
+
+    /// A ping is leaving, for whatever reason.
+    pub fn on_ping(&mut self, number: u64, now: f64) {
+        self.gauge.on_ping(number, now);
+        self.pinged_at = now;
+    }
+
+    /// The pings up to `number` have been answered.
+    pub fn on_pong(&mut self, number: u64, now: f64) {
+        let delay = self.gauge.on_pong(number, now);
+        self.on_delays([delay; 2], now);
+    }
+
+    /// The transit of a write has been learnt, outward or inward or both (T-70).
+    pub fn on_transits(&mut self, transits: [Option<f64>; 2], now: f64) {
+        let delays = self.gauge.on_transits(transits, now);
+        self.on_delays(delays, now);
+    }
+
+    fn on_delays(&mut self, delays: [Option<f64>; 2], now: f64) {
+        for (direction, delay) in [Direction::Out, Direction::In].into_iter().zip(delays) {
+            let Some(delay) = delay else { continue };
+            let by_kernel = self.gauge.kernel_delay();
+            let (way, watch, at) = self.parts(direction, now);
+            if let Some(way) = way {
+                watch.sampled_at = now;
+                way.on_delay(delay, by_kernel);
+                continue;
+            }
+            let (over, span, samples) = STANDING;
+            let least = target(at.base) + over;
+            let is_moving = now - watch.moved_at < 2.0 * (at.base + delay) + span;
+            if is_moving {
+                watch.sampled_at = now;
+            }
+            let is_pressed =
+                || at.crowds.lock(direction, Crowds::class_of(at.base)).is_pressed(now);
+            if !is_moving || delay < target(at.base) || delay < least && !is_pressed() {
+                watch.queue = None;
+                continue;
+            }
+            let (since, count, blocks) = watch.queue.get_or_insert((now, 0, 0));
+            *count += 1;
+            let is_standing = now - *since >= span.max(at.base) && by_kernel >= least;
+            if *count >= samples && (is_standing || by_kernel >= target(at.base) && is_pressed()) {
+                let rate = f64::from(*blocks) / (now - *since).max(span);
+                let window = rate * (at.base + target(at.base));
+                (*way, watch.queue) = (
+                    Some(Way::new(direction, window, Some(delay.min(by_kernel)), &at).into()),
+                    None,
+                );
+            }
+        }
+    }
+
+    fn parts(
+        &mut self,
+        direction: Direction,
+        now: f64,
+    ) -> (&mut Option<Box<Way>>, &mut Watch, Setting<'_>) {
+        let Self { crowds, tenant, gauge, watches, ways, woken, .. } = self;
+        let setting = Setting { crowds, tenant: *tenant, base: gauge.base(), woken, now };
+        (&mut ways[direction as usize], &mut watches[direction as usize], setting)
+    }
+}
