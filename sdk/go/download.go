@@ -67,7 +67,8 @@ func (c *Client) Get(ctx context.Context, bucket, name string, options *GetOptio
 	return r, nil
 }
 
-// GetBytes reads an object, or a range of it, into memory.
+// GetBytes reads an object, or a range of it, into memory. A large one comes over all the client's
+// connections at once.
 func (c *Client) GetBytes(ctx context.Context, bucket, name string, options *GetOptions) ([]byte, ObjectInfo, error) {
 	r, err := c.Get(ctx, bucket, name, options)
 	if err != nil {
@@ -75,7 +76,11 @@ func (c *Client) GetBytes(ctx context.Context, bucket, name string, options *Get
 	}
 	defer r.Close()
 	data := make([]byte, r.end-r.start)
-	if _, err := io.ReadFull(r, data); err != nil {
+	fill := func(part io.Reader, offset, length int64) error {
+		_, err := io.ReadFull(part, data[offset:offset+length])
+		return err
+	}
+	if err := r.inRanges(ctx, fill); err != nil {
 		return nil, ObjectInfo{}, err
 	}
 	return data, r.info, nil

@@ -4,6 +4,7 @@ mod cursor;
 mod file;
 mod follow;
 mod inflow;
+mod memory;
 mod overtake;
 mod ranges;
 mod reclaim;
@@ -38,9 +39,6 @@ use crate::{Client, Condition, Error, GetOptions, ObjectInfo, Range, Result};
 
 /// How much [`Download::into_stream`] gathers into one piece, if it has arrived.
 const PIECE_BYTES: usize = 8 * BLOCK_SIZE;
-
-/// The most that [`Download::bytes`] sets aside before it has arrived.
-const MAX_RESERVE_BYTES: u64 = 64 << 20;
 
 impl Client {
     /// Starts to read an object, and returns once its description has come.
@@ -123,15 +121,6 @@ impl Download {
             }
         }
         Ok(None)
-    }
-
-    /// All the remaining bytes, in memory that is not part of the budget.
-    pub async fn bytes(mut self) -> Result<Bytes> {
-        let mut bytes = Vec::with_capacity(self.remaining().min(MAX_RESERVE_BYTES) as usize);
-        while let Some(chunk) = self.next().await? {
-            bytes.extend_from_slice(&chunk);
-        }
-        Ok(bytes.into())
     }
 
     /// The remaining bytes as a stream. They are copies, so they can be kept for any time.

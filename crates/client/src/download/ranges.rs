@@ -13,7 +13,7 @@ use crate::Result;
 use crate::operation::Operation;
 
 /// A shorter range ends before its window has grown enough to pay for its request.
-const LEAST_RANGE_BYTES: u64 = 16 << 20;
+pub(super) const LEAST_RANGE_BYTES: u64 = 16 << 20;
 
 /// The most chunks in one write. They hold their download's credit until it returns.
 const WRITE_CHUNKS: usize = 64;
