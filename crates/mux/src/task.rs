@@ -9,10 +9,13 @@
 //! The order also makes batches. A connection's driver runs after all the tasks that were ready
 //! before it, so it sends what they have queued in one write.
 //!
+//! A task that ends a slice and has more to do, as a busy connection's driver does, keeps its thread, and
+//! the others move. Each move costs a wake-up, for which the whole connection would stand still.
+//!
 //! These tasks use their runtime's sockets and timers like any other, and end just after it does. One
 //! that blocks holds up those behind it, since no other thread can take them during a slice.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::mem;
@@ -147,12 +150,18 @@ impl Batch {
     /// Runs slices until no task is left.
     fn run(mut self) -> impl Future<Output = ()> + Send {
         poll_fn(move |cx| {
-            self.0 = Slice::of(mem::take(&mut self.0)).during(|| run_slice(|it| _ = it.run()));
+            // Whether the last task that ran has asked to run again, and so is the last in the queue.
+            let goes_on = Cell::new(false);
+            let work = || run_slice(|ready| goes_on.set(ready.run()));
+            self.0 = Slice::of(mem::take(&mut self.0)).during(work);
+            // Tokio runs a new task next on this thread, and wakes another for one that yields.
+            match self.0.pop_back_if(|_| goes_on.get()) {
+                Some(busy) => post(busy),
+                None => self.spawn_older_half(),
+            }
             if self.0.is_empty() {
                 return Poll::Ready(());
             }
-            // Tokio runs a new task next on this thread, and wakes another for one that yields.
-            self.spawn_older_half();
             cx.waker().wake_by_ref();
             Poll::Pending
         })
