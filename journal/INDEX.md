@@ -33,6 +33,7 @@
 - [A URL for a prefix carries an HMAC in its path](prefix-urls.md). A presigned URL covers only one name.
 - [Python's own thread drives each operation of the Python client](python.md). No thread of the library then needs the interpreter's lock.
 - [The S3 front refuses a write that has a parameter which it does not know](refusing-unknown-parameters.md). Ignoring one had turned the delete of a part into that of the object.
+- [The same `cp`, run again, resumes](resuming-cp.md). A key that resumed would also have made a later copy do nothing.
 - [A gateway can serve S3 itself](s3-in-a-gateway.md). One hop of TLS fewer for each byte.
 - [S3's versions are the cluster's own, and only a signed request may name one](s3-version-ids.md). A public bucket would otherwise serve what had been withdrawn.
 - [The specification was tested by writing a client from it alone](specification-gaps.md). That found thirteen gaps, none in the rules for credit.
@@ -159,6 +160,7 @@
 - [Removing a commit's hand-offs gains a tenth in all, and none was kept](hand-offs-in-a-commit.md). Nine shortcuts in a put's commit, timed second by second in one cluster.
 - [Small work first in the kernel](kernel-priorities.md). Servers ask for short turns on a core, and bulk threads interrupt nobody.
 - [A lone download starts with a wide window, and a copy reads ahead](lone-transfers.md). Both waited for round trips.
+- [A busy connection keeps its thread](one-busy-connection.md). The driver changed threads after each batch, and the connection waited for that.
 - [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.
 - [A gateway reads a popular chunk once, in memory that it only borrows](popular-chunks.md). A hit costs the servers under half as much as a miss.
 - [The thread that has synced writes the replies](replies-after-a-sync.md). It saves waking another thread.

@@ -17,7 +17,8 @@ impl Download {
     pub async fn bytes(mut self) -> Result<Bytes> {
         let mut bytes = Vec::new();
         let size = usize::try_from(self.remaining()).unwrap_or(usize::MAX);
-        let no_room = |_| Error::new(ErrorKind::Invalid, format!("{size} bytes do not fit in memory"));
+        let no_room =
+            |_| Error::new(ErrorKind::Invalid, format!("{size} bytes do not fit in memory"));
         bytes.try_reserve_exact(size).map_err(no_room)?;
         if self.remaining() >= 2 * LEAST_RANGE_BYTES {
             // Boxed, so that the many small downloads do not carry room for it.
