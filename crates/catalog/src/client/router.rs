@@ -230,8 +230,12 @@ impl Router {
     }
 
     /// Reads from the start of `bounds`, stopping at the end of the range that holds it.
-    pub(crate) async fn scan(&self, bounds: Bounds<'_>, retry: &mut Retry) -> Result<Scan> {
-        self.sift(bounds, None, retry).await
+    pub(crate) fn scan(
+        &self,
+        bounds: Bounds<'_>,
+        retry: &mut Retry,
+    ) -> impl Future<Output = Result<Scan>> {
+        self.sift(bounds, None, retry)
     }
 
     /// The same, with only the rows that pass `sieve`.
@@ -245,7 +249,10 @@ impl Router {
         let cut = |range: &Range| range.end.clone().filter(|end| until.is_none_or(|u| **end < *u));
         let query = |range: &Range| {
             let end = cut(range).as_deref().or(until).map_or(space.end(), |end| space.key(end));
-            Query { sieve: sieve.cloned(), ..Query::span(space.key(from), end, Some(limit as u32)) }
+            Query {
+                sieve: sieve.cloned().map(Box::new),
+                ..Query::span(space.key(from), end, Some(limit as u32))
+            }
         };
         let place = if Space::BY_POSITION.contains(&space) {
             Destination::At(from)

@@ -55,6 +55,7 @@ pub(super) async fn read(router: &Router, map: &ClusterMap) -> Result<Reading> {
             let end = end.map_or(space.end(), |end| space.key(end));
             let query = Query::span(space.key(start), end, Some(0));
             let gauge = routes.ranges[index].shard.read(query, &mut router.retry()).await?.gauge;
+            let gauge = *gauge.unwrap_or_default();
             sum = Gauge { bytes: sum.bytes + gauge.bytes, ..gauge };
         }
         Result::<_>::Ok((start.clone(), map.ranges[index].shard, sum))

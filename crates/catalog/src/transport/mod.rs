@@ -153,7 +153,7 @@ pub struct Answer {
     /// The span's next key, if it has more.
     pub next: Option<Bytes>,
     /// If the span's limit was 0.
-    pub gauge: remote::protocol::Gauge,
+    pub gauge: Option<Box<remote::protocol::Gauge>>,
     /// The shard's clock, as of the read.
     pub clock: Clock,
     /// Storage nodes have a note of all that was read, unless it was written with [`Proof::None`].

@@ -161,7 +161,7 @@ impl RocksStore {
         match limit {
             Some(0) => {
                 let bytes = self.db.get_approximate_sizes(&[rocksdb::Range::new(start, end)])[0];
-                found.gauge = Some(Gauge { bytes, ..Gauge::default() });
+                found.gauge = Some(Gauge { bytes, ..Gauge::default() }.into());
             }
             Some(limit) => found.rows = take_rows(&mut rows, *limit as usize, *max_bytes),
             None => {

@@ -314,7 +314,7 @@ impl ShardClient for Shard {
                 file: found.file,
                 max_file_bytes: found.max_file_bytes,
                 next: found.next,
-                gauge: found.gauge.unwrap_or_default(),
+                gauge: found.gauge,
                 clock: Clock { now_ms: found.clock_ms, period_ms: found.period_ms },
                 is_confirmed: found.is_confirmed,
             })

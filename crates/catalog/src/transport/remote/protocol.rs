@@ -244,8 +244,8 @@ pub struct Query {
     #[prost(uint64, tag = "3")]
     pub incidental: u64,
     /// The span's rows that do not pass it are left out, though they count towards its limit.
-    #[prost(message, optional, tag = "20")]
-    pub sieve: Option<Sieve>,
+    #[prost(message, optional, boxed, tag = "20")]
+    pub sieve: Option<Box<Sieve>>,
     /// Only these of the span's keys are wanted, and in this order.
     #[prost(message, optional, tag = "4")]
     pub merge: Option<Merge>,
@@ -445,8 +445,8 @@ pub struct Found {
     #[prost(bool, tag = "10")]
     pub is_withheld: bool,
     /// If the span's limit was 0.
-    #[prost(message, optional, tag = "20")]
-    pub gauge: Option<Gauge>,
+    #[prost(message, optional, boxed, tag = "20")]
+    pub gauge: Option<Box<Gauge>>,
 }
 
 /// How large a span is, and how busy the [cell](Self::cell) in which it starts has been.

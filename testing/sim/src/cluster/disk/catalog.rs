@@ -269,7 +269,8 @@ impl Contents {
         let mut found = Found { next: rest.next().map(|row| row.key), ..Found::default() };
         if *limit == Some(0) {
             let sizes = self.keys.range::<Bytes, _>(start..end).map(|it| it.0.len() + it.1.len());
-            found.gauge = Some(Gauge { bytes: sizes.sum::<usize>() as u64, ..Gauge::default() });
+            found.gauge =
+                Some(Gauge { bytes: sizes.sum::<usize>() as u64, ..Gauge::default() }.into());
         } else if limit.is_some() {
             found.rows = rows;
         } else if !rows.is_empty() {
