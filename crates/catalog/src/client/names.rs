@@ -72,7 +72,7 @@ impl Names {
             keys: vec![self.state_key.clone()],
             incidental: 1,
             sieve: None,
-            merge: Some(self.merge.clone()),
+            merge: Some(self.merge.clone().into()),
             ..Query::span(start.max(own.start), end.min(own.end), Some(limit as u32))
         };
         let place = Destination::At(&self.range.start);

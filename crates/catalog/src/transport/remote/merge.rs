@@ -187,7 +187,7 @@ mod tests {
     fn query(start: Bytes, end: Bytes, limit: u32, delimiter: &'static str) -> Query {
         let (middles, until) = (vec![1, 3], vec![u8::MAX].into());
         let merge = Merge { middles, until, delimiter: delimiter.into(), ..Merge::default() };
-        Query { merge: Some(merge), ..Query::span(start, end, Some(limit)) }
+        Query { merge: Some(merge.into()), ..Query::span(start, end, Some(limit)) }
     }
 
     proptest! {

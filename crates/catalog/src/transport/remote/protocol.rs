@@ -247,8 +247,8 @@ pub struct Query {
     #[prost(message, optional, boxed, tag = "20")]
     pub sieve: Option<Box<Sieve>>,
     /// Only these of the span's keys are wanted, and in this order.
-    #[prost(message, optional, tag = "4")]
-    pub merge: Option<Merge>,
+    #[prost(message, optional, boxed, tag = "4")]
+    pub merge: Option<Box<Merge>>,
 }
 
 /// Runs of keys, each of a letter, a partition, a middle and a tail, that are to be merged by their tails.
