@@ -106,7 +106,9 @@ impl Destination {
             let offer =
                 |group, nodes| self.offer((&topology, group, nodes), origin, &blocks, priority);
             let written = match priority {
-                Priority::Small => self.hedged(&topology, pin!(offer(group, nodes)), offer).await,
+                Priority::Small => {
+                    self.hedged((&topology, group), pin!(offer(group, nodes)), offer).await
+                }
                 _ => Box::pin(offer(group, nodes)).await,
             };
             let Err(error) = written else {
@@ -152,7 +154,7 @@ impl Destination {
     /// nodes, and takes whichever succeeds. The other chunk is never named, and so is collected.
     async fn hedged<F: Future<Output = Result<Chunk, Error>>>(
         &self,
-        topology: &Topology,
+        (topology, first_group): (&Topology, GroupId),
         mut first: Pin<&mut F>,
         offer: impl Fn(GroupId, Vec<Arc<Node>>) -> F,
     ) -> Result<Chunk, Error> {
@@ -163,7 +165,8 @@ impl Destination {
                 return written.inspect(|_| hedging.record(began.elapsed()));
             }
             let late = scope.waits.nodes();
-            if let Some(group) = topology.choose_group_without(&late).filter(|_| hedging.permits())
+            if let Some(group) =
+                topology.choose_group_instead(first_group, &late).filter(|_| hedging.permits())
             {
                 break (late, group);
             }

@@ -42,8 +42,6 @@ const MAP_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
 /// A bulk read moves more, and is in less of a hurry.
 const BULK_HEDGE_FACTOR: u32 = 6;
-/// A write is late only if two of its three nodes are, and its hedge costs three syncs and a chunk to collect.
-const WRITE_HEDGE_FACTOR: u32 = 12;
 
 /// When every write fails, rewrites add a tenth to the load at most. The burst is enough for the
 /// writes that are in flight to a group when it fails.
@@ -56,6 +54,9 @@ pub struct Config {
     /// How far a replica may fall behind the write quorum before an upload goes on without it.
     /// The upload stands still for this long when a node is paused.
     pub replica_lag: Duration,
+    /// The least time after which a small chunk is sent to another group too. That costs three syncs, and
+    /// leaves a chunk to collect.
+    pub hedge_writes_after: Duration,
     /// A chunk is sealed when it has been open for this long, however little it holds. This must
     /// be well below the time for which storage nodes keep open chunks.
     pub max_chunk_age: Duration,
@@ -78,6 +79,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             replica_lag: Duration::from_millis(500),
+            hedge_writes_after: Duration::from_millis(60),
             max_chunk_age: Duration::from_secs(60),
             link_idle: Duration::from_secs(60),
             links: None,
@@ -130,6 +132,7 @@ impl StorageClient {
         let linker = Arc::new(Linker { dialer, link_limit, close_after: config.link_idle });
         let topology = Topology::new(maps.borrow().clone(), None, &linker);
         let shared = Arc::new(Shared {
+            write_hedging: Hedging::new(config.hedge_writes_after),
             config,
             linker,
             maps,
@@ -138,7 +141,6 @@ impl StorageClient {
             guessing: Guessing::new(),
             small_hedging: Hedging::new(MIN_HEDGE_DELAY),
             bulk_hedging: Hedging::new(BULK_HEDGE_FACTOR * MIN_HEDGE_DELAY),
-            write_hedging: Hedging::new(WRITE_HEDGE_FACTOR * MIN_HEDGE_DELAY),
             rewrites: RetryBudget::new(WRITES_PER_REWRITE, REWRITE_BURST),
             background_requests: Arc::new(Semaphore::new(MAX_BACKGROUND_REQUESTS)),
             stripes,

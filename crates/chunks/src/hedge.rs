@@ -37,7 +37,7 @@ impl Hedging {
 
     /// How long a read runs before it is hedged, if the budget [`permits`](Self::permits).
     pub(crate) fn delay(&self) -> Duration {
-        self.latency.lock().hedge_delay().clamp(self.min_delay, SUSPECT_AFTER)
+        self.latency.lock().hedge_delay().min(SUSPECT_AFTER).max(self.min_delay)
     }
 
     /// How much longer it runs if the budget does not. This grows with the load, or an overload

@@ -151,8 +151,9 @@ impl Topology {
         Ok(best.ok_or_else(|| not_in_map("a placement group".to_owned()))?.1)
     }
 
-    /// Picks a group for a small chunk in which a quorum is neither `late` nor known to be unwell.
-    pub(crate) fn choose_group_without(&self, late: &[NodeId]) -> Option<GroupId> {
+    /// Picks a group for a small chunk in which a quorum is neither `late` nor known to be unwell, unless the
+    /// `first` is such a group itself.
+    pub(crate) fn choose_group_instead(&self, first: GroupId, late: &[NodeId]) -> Option<GroupId> {
         let now = Instant::now();
         let is_well = |node: &&Arc<Node>| {
             !late.contains(&node.id) && node.write_preference(now) == Preference::Good
@@ -160,7 +161,9 @@ impl Topology {
         let well =
             |id: &GroupId| self.nodes(&self.map.groups[id.index()].members).filter(is_well).count();
         let draws = (0..HEDGE_DRAWS).filter_map(|_| self.choose_group(true).ok());
-        draws.max_by_key(well).filter(|id| well(id) >= self.quorum())
+        draws
+            .max_by_key(well)
+            .filter(|id| well(id) >= self.quorum() && well(&first) < self.quorum())
     }
 
     /// The group that a name's small objects prefer, so that they can be [guessed](crate::guess).

@@ -22,6 +22,9 @@ pub struct Config {
     /// How far a replica may fall behind the other two before an upload goes on without it.
     #[serde(default = "replica_lag")]
     pub replica_lag: Time,
+    /// The least time after which a small put's bytes are sent to other storage nodes too.
+    #[serde(default = "hedge_writes_after")]
+    pub hedge_writes_after: Time,
     /// How long a slow upload's bytes may wait before they are sealed and checkpointed.
     #[serde(default = "max_chunk_age")]
     pub max_chunk_age: Time,
@@ -55,6 +58,7 @@ impl Config {
             token_keys,
             max_streams: max_streams(),
             replica_lag: replica_lag(),
+            hedge_writes_after: hedge_writes_after(),
             max_chunk_age: max_chunk_age(),
             max_pinned: max_pinned(),
             cache: None,
@@ -92,6 +96,7 @@ impl Config {
     pub(crate) fn storage(&self) -> keelhaul_chunks::Config {
         keelhaul_chunks::Config {
             replica_lag: self.replica_lag.0,
+            hedge_writes_after: self.hedge_writes_after.0,
             max_chunk_age: self.max_chunk_age.0,
             ..Default::default()
         }
@@ -100,6 +105,10 @@ impl Config {
 
 fn max_streams() -> u32 {
     keelhaul_mux::Config::default().max_streams
+}
+
+fn hedge_writes_after() -> Time {
+    Time(keelhaul_chunks::Config::default().hedge_writes_after)
 }
 
 fn replica_lag() -> Time {

@@ -47,9 +47,10 @@ impl<C: Borrow<Cluster>> Deref for Harness<C> {
 }
 
 impl Harness {
-    /// Starts the cluster, and makes the bucket.
+    /// Starts the cluster, and makes the bucket. Its tests count what the disks hold, so no write is hedged,
+    /// which on busy cores would leave chunks of no object.
     pub fn start(builder: Builder) -> Self {
-        Self::on(builder.gateways(1).start())
+        Self::on(builder.gateways(1).set("gateway.hedge_writes_after=1h").start())
     }
 }
 
