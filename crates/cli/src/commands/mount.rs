@@ -118,7 +118,8 @@ impl Place {
             prefix,
             saving,
             processes: processes.clone(),
-            read_ahead: memory / 2,
+            // The last quarter is for the reads in hand, and what the allocator keeps.
+            read_ahead: memory / 4,
             spools: Box::new(spools),
             content_type: keelhaul_s3::content_type_of,
         };
