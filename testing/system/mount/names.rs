@@ -83,7 +83,7 @@ fn a_mount_that_cannot_begin_says_why() {
 
         fs::create_dir_all(scene.path("mine")).unwrap();
         assert!(failed(&mut scene.command("mount")).1.contains("not empty"));
-        let script = "unshare -m sh -c 'mount -t tmpfs none /dev; exec $K mount kh://video mine'";
+        let script = "unshare -m sh -c 'mount --bind -o nodev /dev/fuse /dev/fuse; exec $K mount kh://video mine'";
         assert!(failed(&mut scene.shell("sh", script)).1.contains("cannot open /dev/fuse"));
     });
 }

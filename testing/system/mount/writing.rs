@@ -127,7 +127,7 @@ fn close_returns_the_clusters_refusal() {
 fn a_lost_cluster_is_an_error_and_the_mount_outlasts_it() {
     scene(|scene| {
         scene.put("a", "old");
-        let _mount = scene.mount(&["--timeout", "5s"]);
+        let _mount = scene.mount(&["--timeout", "10s"]);
         let mut file = File::create(scene.path("a")).unwrap();
         file.write_all(b"new").unwrap();
         scene.cluster.kill_all();

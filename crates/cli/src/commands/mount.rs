@@ -111,14 +111,14 @@ impl Place {
             ensure!(!is_inside, "the spool cannot be inside the mount");
             spools.create().with_context(|| format!("cannot spool in {}", self.spool.display()))?;
         }
-        let client = Cluster::connect_with(Config { memory: memory / 2, ..config })?;
+        let client = Cluster::connect_with(Config { memory: memory / 8 * 3, ..config })?;
         let Url { bucket, name: prefix } = self.url.folder();
         let options = Options {
             bucket,
             prefix,
             saving,
             processes: processes.clone(),
-            // The last quarter is for the reads in hand, and what the allocator keeps.
+            // The rest is for the reads in hand, and what the allocator keeps.
             read_ahead: memory / 4,
             spools: Box::new(spools),
             content_type: keelhaul_s3::content_type_of,

@@ -1,0 +1,73 @@
+# A mount gives each version its own inode, and asks /proc which close saves
+
+`keelhaul run` saves a job's files only if it succeeds. `keelhaul mount` saves each at its last close, which it recognises by looking at the
+descriptors in `/proc`. Each version of an object has its own inode, so the kernel's cache never mixes two. We built it for its promises, and it is also
+the fastest of the four mounts that we timed, except at small puts.
+
+**Status:** in force. [The design](../docs/design/mount.md) says how it works now.
+
+## The problem
+
+ffmpeg cannot write an ordinary MP4 to a URL, and Shaka Packager cannot read one. Of seven checks through a mount, rclone 1.60 failed four
+and s3fs 1.90 two: under both, a killed ffmpeg destroyed the old film, and an open file mixed two versions. A throwaway mount of 390 lines in Go
+passed all seven, but saved at the first close of a file that had bytes, and made a new inode for every lookup. This one passes all seven.
+
+## Which close saves
+
+FUSE sends `FLUSH` for every close of every copy of a descriptor, and `RELEASE` after the last, when no program waits for it.
+
+| Option | Why not |
+|---|---|
+| The first `FLUSH` with bytes, as the throwaway does | `{ a; b; } > f` saves after `a`, and so does a writer that starts any child. |
+| `RELEASE` | It is exact, but `close` can return no error, and another machine may read the old file afterwards. |
+| Only the opener's `FLUSH` | A shell's `dup2` and `close` come before the first byte, and an opener may leave its child to finish. |
+| Walk the opener's children | An orphan is nobody's child. |
+| **Look at the writers, and at every process that has begun since the open** | Chosen. The kernel's last id bounds the search, so with no fork it is one folder of `/proc`. |
+
+Only the last was built. It cannot see a descriptor that was sent over a socket to an older process, or a shared mapping. So under `mount` such a
+mapping is refused. Nor can any mount tell that a writer which closes its file properly is about to fail, as Python does after an exception. That is what `run` is for.
+
+## Replacing a file that has readers
+
+`O_TRUNC` makes the kernel empty the inode, whoever has it open. A new inode for each lookup avoids that, but then eight workers on one master
+share no pages, and `stat` and `fstat` disagree, at which `cp` gives up. So we answer `ESTALE`, and give a new inode to that thread's second lookup.
+The shared pages are the likely reason why 20 stills fetch 25 MB, and not the throwaway's 67; we did not time the two apart.
+
+## Figures
+
+A 1 GB ProRes master, a cluster with seven storage nodes in memory, and six cores for all. This build had its assertions on, and other cores were busy,
+so trust only the ratios. Each is the median of three alternating runs, with the worst. rclone and s3fs went through a local front.
+
+| Seconds | rclone | s3fs | The throwaway | `mount` |
+|---|---|---|---|---|
+| Read it whole | 3.73 (3.77) | 3.06 (3.07) | 2.07 (2.14) | 1.16 (1.21) |
+| Eight workers seek | 1.16 (1.31) | 1.25 (1.26) | 0.68 (0.70) | 0.63 (0.69) |
+| 20 stills | 4.00 (6.26) | 6.76 (7.78) | 3.92 (4.28) | 3.12 (3.88) |
+| MB fetched for those | 838 | 1,942 | 67 | 25 |
+| Write a MOV of 250 MB | 3.65 (4.00) | 1.79 (1.93) | 0.95 (0.96) | 0.78 (0.79) |
+| 500 small gets in turn | 3.18 (3.55) | 4.61 (5.48) | 2.41 (3.30) | 1.79 (1.90) |
+| 500 small puts in turn | 1.31 (1.54) | 11.1 (13.8) | 3.78 (4.52) | 4.07 (4.67) |
+
+**Small puts miss their target,** which was twice rclone's speed. rclone's `close` returns before the save, and it sends several at once. Ours waits for a
+commit, so it cannot beat `keelhaul cp -j1`, which took 1.88 s. File by file in turn with the throwaway, ours took 6.5 ms and it 6.6: 2.3 to look the name up, 0.2 to write,
+and 4.1 to save. The lookup is a head and a list, at once. Remembering that a folder has no subfolders would save the list, but an open could then miss the latest write.
+
+With 1,000 files stalled after 2 MiB each and `--memory 64MiB`, the heap was 40 MiB, and 67 just after a fast read beside them. Small reads had a p99 of 6 to 8 ms, and 7
+with none stalled. All 1,000 were readable 45 s after their object was replaced, with a `grace` of 8 s.
+
+## Wrong guesses
+
+- **`PF_SIGNALED` shows a killed process.** Every other thread of a program that exits with 0 has it too, so a sound writer with several threads lost its file.
+  Only the exit code counts.
+- **Under `run`, the job's exit code is enough.** A tester ran two encoders with `&` and `wait`, and killed one. The job exited with 0, and half a film was saved.
+  Now a writer that a signal ends spoils its file there too.
+- **A writer that means to replace a file says so at `open`.** `sort -o` opens it, reads it by its name, and empties it only then.
+- **To abandon an upload, abort it if it has begun.** A writer that died while the upload was being created left it open. One task now owns each upload from before its start.
+- **Half of `--memory` for reading ahead, and half for the client.** That left nothing for the allocator, and the heap reached 75 MiB of 64. The figures
+  above had a quarter and a half. The client now has three eighths.
+- **FUSE's `auto_unmount` cleans up after a kill.** Without root it needs fusermount 3.15, and Debian 12 has 3.14. A shell on a pipe does it, and kills the job too.
+
+## The simulator
+
+The mount is not an operation of [the model](../docs/testing/simulator.md#the-model), whose calls are sent again with their key until they are answered. A `close` has no key.
+`--with-folders` has two mounts, jobs and a notifier share three names under the usual faults, until a call's outcome is unknown. It notices a rewritten part that is not sent again.
