@@ -6,6 +6,8 @@
 
 - [Storage nodes keep an archive of each shard's log](archive-of-the-log.md).
 - [What the fixes to the known bugs cost](cost-of-the-fixes.md).
+- [A mount gives each version its own inode, and asks /proc which close saves](mount.md).
+- [The notifier posts one event at a time, and keeps its place as a mirror does](notify.md).
 - [One model for every feature](one-model.md).
 - [A download keeps its version](pinned-versions.md).
 - [A revocation is never refused for want of room](room-for-revocations.md).

@@ -61,10 +61,12 @@ with none stalled. All 1,000 were readable 45 s after their object was replaced,
   Only the exit code counts.
 - **Under `run`, the job's exit code is enough.** A tester ran two encoders with `&` and `wait`, and killed one. The job exited with 0, and half a film was saved.
   Now a writer that a signal ends spoils its file there too.
+- **A killed writer's close comes before its parent's.** Under `timeout -s KILL`, the shell closed the file while the writer's own close was on its way, and saved half of it
+  in 3 tries of 40. The last close now asks after every writer that has not been heard from.
 - **A writer that means to replace a file says so at `open`.** `sort -o` opens it, reads it by its name, and empties it only then.
 - **To abandon an upload, abort it if it has begun.** A writer that died while the upload was being created left it open. One task now owns each upload from before its start.
 - **Half of `--memory` for reading ahead, and half for the client.** That left nothing for the allocator, and the heap reached 75 MiB of 64. The figures
-  above had a quarter and a half. The client now has three eighths.
+  above had a quarter and a half. The client now has three eighths, and the heap then reached 59.
 - **FUSE's `auto_unmount` cleans up after a kill.** Without root it needs fusermount 3.15, and Debian 12 has 3.14. A shell on a pipe does it, and kills the job too.
 
 ## The simulator

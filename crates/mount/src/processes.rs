@@ -44,7 +44,10 @@ pub trait Processes: Send + Sync {
     /// The present.
     fn now(&self) -> Moment;
 
-    /// Whether one of `known`, or a process that began after `since`, has `inode` open for writing.
+    /// Whether the process of `thread` has `inode` open for writing.
+    fn writes(&self, thread: Thread, inode: Inode) -> bool;
+
+    /// The same of one of `known`, or of any process that began after `since`.
     fn is_written(&self, inode: Inode, known: &[Thread], since: Moment) -> bool;
 }
 
@@ -71,7 +74,9 @@ impl Procfs {
     pub(crate) fn set_device(&self, device: u64) {
         self.device.get_or_init(|| device);
     }
+}
 
+impl Processes for Procfs {
     fn writes(&self, thread: Thread, inode: Inode) -> bool {
         let flags = OFlags::DIRECTORY | OFlags::CLOEXEC;
         let folder = rustix::fs::open(format!("/proc/{thread}/fd"), flags, Mode::empty());
@@ -92,9 +97,7 @@ impl Procfs {
         }
         false
     }
-}
 
-impl Processes for Procfs {
     fn process_of(&self, thread: Thread) -> Option<u32> {
         status(thread, "Tgid:")
     }

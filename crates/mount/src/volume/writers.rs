@@ -45,7 +45,7 @@ pub(super) struct Writers {
     opened_at: Option<Moment>,
     /// The process of each thread that has opened or written it.
     threads: BTreeMap<Thread, Option<u32>>,
-    /// The same processes, for good.
+    /// Those of them whose last close has not been heard of.
     processes: BTreeSet<u32>,
     has_holder_failed: bool,
 }
@@ -87,7 +87,17 @@ impl Written {
         let mut known = Vec::from_iter(writers.processes.iter().copied().chain([thread]));
         known.dedup();
         let since = *writers.opened_at.get_or_insert_with(|| processes.now());
-        processes.is_written(self.inode, &known, since)
+        let is_held = processes.is_written(self.inode, &known, since);
+        if !is_held || !processes.writes(thread, self.inode) {
+            let process = writers.threads.get(&thread).copied();
+            let process = process.unwrap_or_else(|| processes.process_of(thread));
+            writers.processes.retain(|it| Some(*it) != process);
+        }
+        // A process loses its descriptors before we are told, so a killed one's close may be on its way.
+        if !is_held && writers.processes.iter().any(|it| processes.fate(*it) != Fate::Sound) {
+            self.draft.spoil(WRITER_FAILED);
+        }
+        is_held
     }
 
     /// A shell opens the file for its command, which may fail before it has written anything.

@@ -130,18 +130,19 @@ impl Episode<'_> {
         let Ok((handle, bytes)) = write(mount, name, self.load).await else { return Ok(()) };
         // Nobody else sees it yet.
         _ = self.open(mount, name).await;
-        let closer = kernel::pick(&[WRITER, WRITER, WRITER, KILLED]);
-        mount.write(closer, handle, 0, &[])?;
-        let closed = mount.flush(closer, handle).await;
+        let last = kernel::pick(&[WRITER, WRITER, WRITER, KILLED]);
+        mount.write(last, handle, 0, &[])?;
+        // The close of its parent may come before that of one that is killed.
+        let closed = mount.flush(kernel::pick(&[WRITER, last]), handle).await;
         mount.release(handle);
-        require!(closer != KILLED || closed.is_err(), Check::Script, "a killed writer has saved");
+        require!(last != KILLED || closed.is_err(), Check::Script, "a killed writer has saved");
         match closed {
             Ok(()) => {
                 count(EVENTS[usize::from(bytes.len() >= FAR)]);
                 self.files.insert(name, bytes);
             }
             Err(error) if error.is_outcome_unknown() => return Err(error),
-            Err(_) if closer == KILLED => count(EVENTS[2]),
+            Err(_) if last == KILLED => count(EVENTS[2]),
             Err(_) => {}
         }
         Ok(())
@@ -292,6 +293,10 @@ impl Processes for Machine {
 
     fn now(&self) -> Moment {
         Moment { last_id: READER, at: std::time::Instant::now() }
+    }
+
+    fn writes(&self, _: Thread, _: Inode) -> bool {
+        false
     }
 
     fn is_written(&self, _: Inode, _: &[Thread], _: Moment) -> bool {
