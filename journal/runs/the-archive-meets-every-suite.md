@@ -12,10 +12,9 @@ Three of the causes were in the product, and two of those lay where the archive 
 | A test of expiry | A hundred futures overflowed its stack | They are on the heap. |
 | The list of mutants, and the reference config | Each had fallen behind the source | Both match it again. |
 
-**One failure of a later run is untraced, and may be a bug.** In `o_110_a_source_that_can_confirm_no_write_is_copied`, two of three storage nodes and the root's
+**One failure of a later run was [a bug that is older than the archive](../bugs/unsecured-lease-hides-the-map.md).** In `o_110_a_source_that_can_confirm_no_write_is_copied`, two of three storage nodes and the root's
 leader were killed a second after the cluster became healthy. The new leader was warm, yet a list failed for 30 s. In the next round one list was answered, and then the gateway
-could not reach the root for two minutes. An unconfirmed write may be holding back the root's reads. The test passed in two other runs. It now begins again
-whenever the source itself stops serving, so it still judges the mirror, but no longer shows this.
+could not reach the root for two minutes.
 
 The archive and the relays' spare connections have not been tried by anyone who did not write them, and no promise check has run with them.
 
