@@ -123,6 +123,7 @@
 ### Sharing connections and memory
 
 - [A request is charged for all the memory that it holds](charging-requests.md). Real memory had been several times the budget.
+- [A tenant's clients take turns in every fair queue](clients-take-turns.md). A farm is one tenant, so fairness among tenants did not protect it from itself.
 - [A stream has no credit until it asks](credit-on-request.md). Two blocks for every stream would have taken 1.2 GiB.
 - [The credit policy has no I/O and no clock](credit-policy-core.md). It can then be tested on a simulated clock.
 - [Credit is counted in blocks, and each is backed by a page of memory](credit.md). Counting bytes needed three more rules, for tiny frames and tiny windows.
@@ -520,6 +521,7 @@
 - [A shard of three was down with one member dead and one crashed](bugs/three-down-after-one-crash.md).
 - [A shard of three was down with one member dead and one restarted](bugs/three-down-after-one-restart.md).
 - [Two bad disks of five lost writes](bugs/two-bad-disks-of-five.md).
+- [A keeper's lease hid the cluster map, and the gateways stopped](bugs/unsecured-lease-hides-the-map.md).
 - [A version forgot its earlier numbers, and when it was not current](bugs/version-forgot-its-past.md).
 - [A version that had been read vanished in a rollback](bugs/version-that-was-read-vanishes.md).
 - [Vouching stopped other shards when the root lost two machines](bugs/vouching-stops-other-shards-in-a-root-outage.md).

@@ -58,6 +58,8 @@ These runs had 18 processes on one core, and twice the load that they could serv
 | Also eight of the follower's slowest trials, and any member's hold-ups | 8 to 19 |
 | **Also give up for 2 s when a trial has waited 15 ms for a thread** | 0 and 1 |
 
+- Giving up at any wait for a core went too far: with a load average over 200, the test of a slow link failed 4 times in 50. A slow link delays every trial, and load only some. So twelve slow trials
+  with no such wait, and no quick one, now count whatever the load. The test then passed 120 times in 120, with a load average of about 100.
 - We guessed that a member's hold-ups would show starvation. Raft's thread asks for short turns, and was 10 to 50 ms late while the leader's trials took ten times that.
 - A trial first asked the other members over the leader's own connections. That missed a slow link *to* the leader, since Raft's answers come on the followers' connections. It now uses Raft's pings.
 - A failed dial of a witness was kept for 250 ms, so a leader failed for that long after the storage nodes had started.

@@ -33,6 +33,9 @@ const SLOWEST_TRIALS: u32 = 8;
 const STARVED: Duration = Duration::from_millis(15);
 /// No trial is held for this long then. Longer saves work, and a fault that begins meanwhile is met later.
 const REST: Duration = Duration::from_secs(2);
+/// A leader is slow, whatever the load, if so many more of its trials have taken this long with no wait for a core
+/// than have had such a wait, and none has been quicker. A slow link delays every trial, and load only some.
+const SURELY_SLOW: (u32, Duration) = (12, TIMELY.saturating_mul(2));
 /// A request that is late is cause for trials at once if it has taken so many times the usual, and otherwise
 /// only now and then.
 const UNUSUAL: u32 = 4;
@@ -47,6 +50,7 @@ pub(super) struct Trials {
     /// An estimate of the median time of a request, in microseconds.
     usual_us: AtomicU64,
     schedule: Mutex<Schedule>,
+    streak: Mutex<Option<Streak>>,
     /// See [`Trial::intended`].
     pub(super) intended: Mutex<Option<WitnessList>>,
 }
@@ -56,6 +60,15 @@ struct Schedule {
     /// While a task holds trials, or rests from them: until when they are wanted.
     until: Option<Instant>,
     ended: Option<Instant>,
+}
+
+/// A leader's trials since its last quick one. It outlasts a series.
+#[derive(Clone, Copy)]
+struct Streak {
+    route: Route,
+    began: Instant,
+    /// See [`SURELY_SLOW`].
+    count: u32,
 }
 
 /// The leader's part in a series of trials.
@@ -82,6 +95,23 @@ impl Trials {
         Duration::from_micros(self.usual_us.load(Relaxed))
     }
 
+    /// The leader has passed a trial that `took` so long, and `lag` of that was spent waiting for its cores.
+    fn leader_passed(&self, route: Route, took: Duration, lag: Duration) {
+        let streak = &mut *self.streak.lock();
+        let new = Streak { route, began: Instant::now(), count: 0 };
+        let old = streak.filter(|it| it.route == route).unwrap_or(new);
+        let count = if lag < STARVED { old.count + 1 } else { old.count.saturating_sub(1) };
+        *streak = (took >= SURELY_SLOW.1 + lag && count > 0).then_some(Streak { count, ..old });
+    }
+
+    fn streak(&self, route: Route) -> Option<Streak> {
+        self.streak.lock().filter(|it| it.route == route)
+    }
+
+    fn surely_slow_since(&self, route: Route) -> Option<Instant> {
+        Some(self.streak(route).filter(|it| it.count >= SURELY_SLOW.0)?.began)
+    }
+
     fn is_over(&self) -> bool {
         self.schedule.lock().until.is_none_or(|until| until <= Instant::now())
     }
@@ -94,7 +124,9 @@ impl Members {
             let Schedule { until, ended } = *self.trials.schedule.lock();
             until.is_none() && ended.is_none_or(|at| at.elapsed() >= ROUTINE)
         };
-        if by >= self.trials.usual() * UNUSUAL || is_due() {
+        // A long streak that has led to no claim shows that the others are as far away.
+        let is_telling = self.trials.streak(route).is_some_and(|it| it.count < 4 * SURELY_SLOW.0);
+        if by >= self.trials.usual() * UNUSUAL || is_due() || is_telling {
             self.doubt_leader(route);
         }
     }
@@ -138,8 +170,10 @@ impl Members {
         loop {
             let began = Instant::now();
             let lag = if route.is_relay { None } else { self.try_member(route.member, None).await };
+            lag.inspect(|lag| self.trials.leader_passed(route, began.elapsed(), *lag));
+            let is_slow = self.trials.surely_slow_since(route).is_some();
             match lag {
-                Some(lag) if lag >= STARVED => return Err(Starved),
+                Some(lag) if lag >= STARVED && !is_slow => return Err(Starved),
                 Some(_) => record.lock().last_pass = Some((Instant::now(), began.elapsed())),
                 None => {}
             }
@@ -157,12 +191,13 @@ impl Members {
         let mut failing_since = record.lock().began;
         // Of the trials that it has passed in a row, but for the first, which includes its dials.
         let mut slowest: Option<Duration> = None;
-        let (mut is_passing, mut lag) = (false, Duration::ZERO);
+        let (mut latest, mut lag): (Option<Duration>, _) = (None, Duration::ZERO);
         loop {
             let (began, Record { last_pass, began: first }) = (Instant::now(), *record.lock());
             let (at, took) = last_pass.unwrap_or((first, Duration::ZERO));
             // A leader that passes nothing at all is pursued, whatever the load.
-            if last_pass.is_some() && lag >= STARVED {
+            let slow_since = self.trials.surely_slow_since(route);
+            if last_pass.is_some() && lag >= STARVED && slow_since.is_none() {
                 return Starved;
             }
             let is_better =
@@ -173,14 +208,20 @@ impl Members {
                 patience_ms: (usual * USUAL_REQUESTS).max(own.max(lag) * SLOWEST_TRIALS).as_millis()
                     as u32,
             });
-            let passed = self.try_member(rival, complaint).await;
+            let sure = slow_since.filter(|_| latest.as_ref().is_some_and(is_better));
+            let sure = sure.map(|since| Complaint {
+                term: route.term.0,
+                failing_ms: (began - since).as_millis() as u32,
+                patience_ms: 0,
+            });
+            let passed = self.try_member(rival, sure.or(complaint)).await;
             let took = began.elapsed();
             // What took far longer was a fault that has ended.
             let counts = passed.is_some() && took < SILENT_AFTER / 2;
-            slowest = slowest.max(Some(took)).filter(|_| counts && is_passing);
+            slowest = slowest.max(Some(took)).filter(|_| counts && latest.is_some());
             failing_since =
                 if counts { failing_since + took.saturating_sub(TIMELY) } else { Instant::now() };
-            is_passing = counts;
+            latest = counts.then_some(took);
             let due = Instant::now().max(began + (POLL / 2).max(slowest.unwrap_or_default()));
             sleep_until(due).await;
             lag = lag.max(passed.unwrap_or_default()).max(due.elapsed());
