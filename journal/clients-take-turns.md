@@ -26,10 +26,12 @@ The queues for memory do not know the client, and still serve a tenant in order.
 Only the harshest scene was run: 18 processes on one core, debug builds, a noisy machine, and clients that still ejected gateways for late pings.
 The modest client waited for seconds, with and without the turns, and chunks were repaired with no fault. So the turns are not enough there.
 
+With clients that hedge, one run had 22% of the goodput, and still repaired chunks.
+
 The likely reason is that the pile does not form in a fair queue. [A gateway's rate](pacing-the-cpu.md) has a floor, which for three gateways of two threads is about 5,400
 operations a second. That core could do a quarter of it, so the gateways started everything, and it waited for the core. A floor of a ninth made them refuse work, and did not help
 the modest client, whose connections were being closed meanwhile. Nor did a thirtieth of the permits of shards and storage nodes.
 
-The next thing to try, with clients that hedge, is a floor that falls as small requests take longer, so that it bounds the number in flight.
+The next thing to try is a floor that falls as small requests take longer, so that it bounds the number in flight.
 
 **Topic:** Sharing connections and memory. A farm is one tenant, so fairness among tenants did not protect it from itself.

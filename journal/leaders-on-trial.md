@@ -59,7 +59,8 @@ These runs had 18 processes on one core, and twice the load that they could serv
 | **Also give up for 2 s when a trial has waited 15 ms for a thread** | 0 and 1 |
 
 - Giving up at any wait for a core went too far: with a load average over 200, the test of a slow link failed 4 times in 50. A slow link delays every trial, and load only some. So twelve slow trials
-  with no such wait, and no quick one, now count whatever the load. The test then passed 120 times in 120, with a load average of about 100.
+  with no such wait, and no quick one, now count whatever the load. The test then passed 120 times in 120, with a load average of about 100. With 50 of them at once on two cores it passed 30 times in 50, against none in 25.
+  One run on one core, as above, then had three claims.
 - We guessed that a member's hold-ups would show starvation. Raft's thread asks for short turns, and was 10 to 50 ms late while the leader's trials took ten times that.
 - A trial first asked the other members over the leader's own connections. That missed a slow link *to* the leader, since Raft's answers come on the followers' connections. It now uses Raft's pings.
 - A failed dial of a witness was kept for 250 ms, so a leader failed for that long after the storage nodes had started.
@@ -68,8 +69,8 @@ These runs had 18 processes on one core, and twice the load that they could serv
 
 - With a load average of 200 to 300 on 32 cores, 4 of 15 test clusters had one needless election. Each leader had passed nothing for 190 to 310 ms, and the follower's slowest trial had taken
   at most 12 to 27 ms. A patience that grows with the square of that time would probably have spared all four. It would also keep a slow leader for longer on a busy machine.
-- On one core, the cluster served about 400 operations a second to 480 callers, and 1,068 in one run of a build without the trials and [the turns](clients-take-turns.md). The first rule's build had served 1,273, and the machine's
-  noise was great, so this may be nothing. It needs a quiet machine.
+- On one core, builds with trials served from 120 to 1,273 operations a second to 480 callers, and the last one 930. One run of a build without them served 1,068. The machine's
+  noise was too great to tell what they cost.
 
 ## Why a sync of 200 ms made a put wait for seven
 
