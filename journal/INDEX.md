@@ -26,6 +26,7 @@
 - [Finishing an upload takes a count, and refuses any other set of parts](finishing-an-upload.md). Joining whatever is there would cut a film short unnoticed.
 - [Over HTTP, a follow is a chunked answer, and a failed one is a reset](following-over-http.md). ffmpeg took a follow that was cut for a whole one.
 - [The S3 front is a role of the cluster, but has only a client's rights](front-as-a-role.md). It is the one process that anybody can reach.
+- [The gateway could bind the key of a small write that comes through S3](gateway-binds-a-key.md). An SDK's put costs two commands of the catalog.
 - [The Go client is written from the specification, in pure Go](go-client.md). It is about as fast as the Rust command line.
 - [HTTPS uses our own TLS records, and encrypts blocks out of their pages](https-records.md). Two copies fewer for each byte of a download.
 - [`cp` dies at once on Ctrl-C, unless it has files to remove](interrupting-cp.md). A signal handler could save half of a piped upload.
@@ -63,6 +64,7 @@
 - [A storage node that is removed while it is dead counts as an empty disk](giving-up-dead-nodes.md). Two dead nodes could never be removed.
 - [The health report reads every key range, and compares storage nodes' epochs with the map](health-by-observation.md). A shard that had been made anew passed for healthy.
 - [The health report is made afresh for each request](health-report.md). Scripts wipe the next node as soon as they see "healthy".
+- [A small write that is late goes to a second group too](hedged-small-writes.md). Two silent nodes had held a put for nine seconds.
 - [A call that is late gets a rival at another gateway](hedging-calls.md). Pings said nothing of a gateway that half works, and cancelling fed overloads.
 - [Repair goes by the idle time of each disk that it uses](idle-time-repair.md). One rate was too fast for a spinning disk, and too slow for an idle one.
 - [A pipe's bytes stay in memory until they are durable](keeping-a-pipes-bytes.md). Asking for a checkpoint early keeps a slow link busy.
@@ -152,6 +154,7 @@
 - [Five small changes did not lower the CPU of bulk](bulk-cpu.md). What is above the floor is spread thinly.
 - [A storage node serves bulk on threads of its own](bulk-threads.md). Small requests had waited while bulk was encrypted.
 - [A read that the page cache can serve stays on its thread](cached-reads.md). Handing it to another thread cost over three times as much.
+- [Small requests between servers are plain calls](calls-on-lines.md). Streams were only a tenth of a small operation's cost.
 - [A gateway keeps its shard busy, and sends it fewer batches of commands](catalog-round-trips.md). Small gets had slowed down by waiting for the catalog. About a third of the loss is back.
 - [We did not halve the cost of a small operation, and kept its hops](cost-of-small-operations.md). Every aim was missed, and this says why.
 - [A cell's first read goes past the page cache](direct-reads.md). Bringing a cell into the page cache cost three times as much as reading it.
@@ -162,6 +165,8 @@
 - [A small get asks storage by name while it asks the catalog](guessing-a-chunk.md). It saves a round trip for recent objects, and the tail is spread over every hop.
 - [Removing a commit's hand-offs gains a tenth in all, and none was kept](hand-offs-in-a-commit.md). Nine shortcuts in a put's commit, timed second by second in one cluster.
 - [Small work first in the kernel](kernel-priorities.md). Servers ask for short turns on a core, and bulk threads interrupt nobody.
+- [A coded chunk's last stripe could travel with its seals](last-stripe-with-the-seal.md). Half of a slow upload's requests to storage have no bytes.
+- [Longer slices for small work would save a gateway 5%, and are not in force](light-slices.md). One step of a small request had outlasted a slice.
 - [A lone download starts with a wide window, and a copy reads ahead](lone-transfers.md). Both waited for round trips.
 - [A busy connection keeps its thread](one-busy-connection.md). The driver changed threads after each batch, and the connection waited for that.
 - [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.

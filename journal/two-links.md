@@ -4,7 +4,7 @@ Operations of up to 256 KiB go to a storage node on a connection of their own, o
 bulk. We built a single link too, but the measurement could not tell the two apart, so this rests on
 argument.
 
-**Status:** decided in the first version, and still in force. The set-up is that of [the entry on
+**Status:** decided in the first version, and still in force. The small one is now [a line](calls-on-lines.md). The set-up is that of [the entry on
 uploads](uploads-as-appends.md).
 
 ## Why

@@ -1,0 +1,29 @@
+# The gateway could bind the key of a small write that comes through S3
+
+Every put by an AWS SDK has a key, and so first asks the catalog for its bucket's generation: two commands in series. A gateway can
+bind such a key from its cache of buckets, and a small put or a delete is then one command.
+
+**Status:** not applied. It is in [a patch](patches/small-operations.patch), with its rule for O-74. That has not passed the suites, and its gain has not been measured.
+
+## Why it is safe
+
+The question exists so that an attempt which was sent before its caller heard "no such bucket" cannot take effect in a later bucket. The
+root notes each such refusal, and the next bucket of that name carries the date. So if a bucket shows no refusal, its caller would take any
+generation that it was told. A stale cache is harmless, since the commit tests the generation.
+
+## The options
+
+| | |
+|---|---|
+| The gateway answers the question from its cache | It saves the command but not the round trip. A stale answer would fail a put to a bucket that exists. |
+| The client remembers generations | Each library would need the cache, and its ages. |
+| **The write itself says that it may be bound** | Chosen. An older gateway ignores that, and answers as it does a question. |
+
+If the gateway cannot bind, the body is sent again, so a large put still asks first. So does an application's own key: a first version bound
+those too, and a test that counts on the body being read only after the binding showed that this changes what a caller sees.
+A bucket that refused a write within the last day before it was made costs two commands, as before.
+
+No benchmark sees the second command, since the load generator sends no `amz-sdk-invocation-id`. With the patch it does, so S3 figures from before and
+after can be compared only if the same generator made them.
+
+**Topic:** Clients and the S3 front. An SDK's put costs two commands of the catalog.
