@@ -356,16 +356,16 @@ fn p2_c_an_interrupted_upload_is_not_ended_by_its_pipe_closing() {
 #[test]
 fn p4_g_an_interrupted_download_leaves_the_old_file_and_nothing_else() {
     let shell = Shell::new();
-    shell.write("master", random_bytes(4, 200 * MIB));
+    // A larger one leaves its draft, to resume from.
+    shell.write("master", random_bytes(4, 30 * MIB));
     shell.ok("cp master kh://farm/master");
     shell.write("out/master", "old");
-    let mut download =
-        shell.with_sigint("--default-signal", "cp kh://farm/master out").spawn().unwrap();
-    while fs::read_dir(shell.path("out")).unwrap().count() < 2 {
-        assert!(download.try_wait().unwrap().is_none(), "it ended too soon");
-        std::thread::yield_now();
-    }
-    shell.cluster.pause("serve");
+    let line = crate::resuming::on_a_rationed_link(&shell, "cp kh://farm/master out", 20 * MIB);
+    let mut download = shell.with_sigint("--default-signal", &line).spawn().unwrap();
+    let has_bytes = |file: fs::DirEntry| file.metadata().unwrap().len() > MIB as u64;
+    keelhaul_lab::wait_until("some has come", || {
+        fs::read_dir(shell.path("out")).unwrap().flatten().any(has_bytes)
+    });
     kill_process(Pid::from_child(&download), Signal::INT).unwrap();
     assert_eq!(download.wait().unwrap().code(), Some(130));
     assert!(shell.tree("out") == [("master".into(), b"old".into())]);

@@ -17,8 +17,8 @@ use crate::shell::Shell;
 /// Three parts. A connection has two under way, so the first two are saved before the third begins.
 const SIZE: usize = 70 * MIB;
 
-/// Starts a command whose one connection passes only so many bytes each way.
-fn start_on_a_rationed_link(shell: &Shell, line: &str, ration: usize) -> Child {
+/// The command `line`, with one connection that passes only so many bytes each way.
+pub(crate) fn on_a_rationed_link(shell: &Shell, line: &str, ration: usize) -> String {
     let gateway = Config::load(shell.cluster.client_config()).unwrap().gateways.remove(0);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let relay = listener.local_addr().unwrap().to_string();
@@ -42,7 +42,7 @@ fn start_on_a_rationed_link(shell: &Shell, line: &str, ration: usize) -> Child {
             timeout = "10m"
         });
     });
-    shell.spawn(&format!("{line} --config {config}"))
+    format!("{line} --config {config}")
 }
 
 fn stop(mut copy: Child, signal: Signal) {
@@ -65,7 +65,7 @@ const UP: &str = "cp master kh://farm/master";
 fn interrupted_upload() -> (Shell, Bytes) {
     let (shell, master) = (Shell::new(), random_bytes(1, SIZE));
     shell.write("master", &master);
-    let copy = start_on_a_rationed_link(&shell, UP, SIZE - MIB / 2);
+    let copy = shell.spawn(&on_a_rationed_link(&shell, UP, SIZE - MIB / 2));
     wait_until("a part is saved", || {
         shell.cluster.metric("serve", "keelhaul_uploaded_bytes_total") > (65 * MIB) as f64
     });
@@ -104,7 +104,7 @@ fn interrupted_download(signal: Signal) -> (Shell, Bytes, fs::File) {
     shell.write("master", &master);
     shell.write("down/master", "old");
     shell.ok(UP);
-    let copy = start_on_a_rationed_link(&shell, DOWN, 50 * MIB);
+    let copy = shell.spawn(&on_a_rationed_link(&shell, DOWN, 50 * MIB));
     let draft = || {
         let mut files = fs::read_dir(shell.path("down")).unwrap().flatten();
         files.find(|it| it.metadata().is_ok_and(|it| it.len() > 48 * MIB as u64))
