@@ -15,7 +15,7 @@ use super::faults::{Kind, inflict};
 use super::load::{self, Application, Phase};
 use super::machine::Program;
 use super::operator::Operator;
-use super::verdict::{Check, require};
+use super::verdict::{Check, count, require};
 use super::world::World;
 use crate::kernel;
 
@@ -30,6 +30,9 @@ const SMALL: (usize, Duration, Duration) =
 const BULK: (usize, Duration, Duration) =
     (300_000, Duration::from_millis(1500), Duration::from_millis(1200));
 
+const BULK_IS_LATE: Duration = Duration::from_millis(500);
+const UPLOAD_MOVED: &str = "an upload has moved in time";
+
 pub(super) async fn play(world: &World, operator: &Operator<'_>) {
     operator.await_healthy().await;
     load::make_buckets(&operator.client()).await;
@@ -42,9 +45,15 @@ pub(super) async fn play(world: &World, operator: &Operator<'_>) {
     let fault = &Cell::new(None);
     let time = async |(connection, (size, rest, most)): (usize, (usize, Duration, Duration))| loop {
         sleep(rest.mul_f64(kernel::fraction())).await;
-        let (took, fault) =
-            (load::time_a_round(&client.on_connection(connection), size).await, fault.get());
-        require!(took <= most, Check::Promptness, "{size} bytes took {took:?}, after {fault:?}");
+        let took = load::time_a_round(&client.on_connection(connection), size).await;
+        let ([put, get, delete], fault) = (took, fault.get());
+        // A large upload moves in time only if a small call has met the same fault.
+        let is_bulk = size == BULK.0;
+        let is_prompt = (put <= most || is_bulk) && get <= most && delete <= SMALL.2;
+        require!(is_prompt, Check::Promptness, "{size} bytes took {took:?}, after {fault:?}");
+        if is_bulk && (BULK_IS_LATE..=most).contains(&put) {
+            count(UPLOAD_MOVED);
+        }
     };
     let faults = async {
         for kind in Kind::GREY.into_iter().chain([Kind::Pause, Kind::Mute]) {

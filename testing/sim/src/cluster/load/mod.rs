@@ -243,8 +243,8 @@ pub(super) async fn copy_folder(config: Config) {
     count("a folder was copied over a bad link");
 }
 
-/// Writes, reads and deletes an object of `size`, and gives the longest that any of the three took.
-pub(super) async fn time_a_round(client: &Client, size: usize) -> Duration {
+/// Writes, reads and deletes an object of `size`, and gives the time that each of the three took.
+pub(super) async fn time_a_round(client: &Client, size: usize) -> [Duration; 3] {
     let number = history::next_number();
     let (name, bytes) = (format!("timed-{number}"), content(number, size));
     let mut times = vec![tokio::time::Instant::now()];
@@ -258,7 +258,7 @@ pub(super) async fn time_a_round(client: &Client, size: usize) -> Duration {
     let removed = round.await;
     times.push(tokio::time::Instant::now());
     require!(matches!(removed, Ok(Some(_))), Check::Promptness, "{name} ended with {removed:?}");
-    times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
+    std::array::from_fn(|step| times[step + 1] - times[step])
 }
 
 /// Stands for a catalog that loses the record of every object that the scripts have saved.
