@@ -99,7 +99,9 @@ fn o_80_a_gateway_that_half_works_delays_no_call_and_no_write_takes_effect_twice
         let arguments = ["history", &seed.to_string(), "--only-grey"];
         report(&Command::new(PROGRAM).args(arguments).output().expect("the simulator"))
     };
-    let mut races = ["race: put", "race: delete", "race: with a condition", "an upload has moved in time"].map(|it| (it, 0));
+    let mut races =
+        ["race: put", "race: delete", "race: with a condition", "an upload has moved in time"]
+            .map(|it| (it, 0));
     for_each_seed(0..4, 2, run, |seed, report| {
         assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
         races

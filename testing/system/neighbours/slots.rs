@@ -73,5 +73,6 @@ async fn p5_m_small_operations_pass_when_slow_streams_fill_the_gateway() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_m_small_operations_pass_when_slow_streams_fill_their_connection() {
-    small_operations_pass("256MiB", 1, 200).await;
+    // More than the connection has slots for, even with a spare for each direction (P5.j).
+    small_operations_pass("256MiB", 1, 600).await;
 }
