@@ -83,9 +83,11 @@ fn grown(mut map: ClusterMap, disks: u32) -> ClusterMap {
 
 fn changed(mut map: ClusterMap, groups: u32) -> ClusterMap {
     let disks = map.policy.quotas.len();
-    let [node, quota] = [map.storage_nodes.len(), disks].map(|count| count - 1 - random_range(0..disks));
+    let [node, quota] =
+        [map.storage_nodes.len(), disks].map(|count| count - 1 - random_range(0..disks));
     map.storage_nodes[node].fullness = random_range(500..850);
-    map.policy.quotas[quota].quota = Some(Quota { space_bytes: Some(rand::random()), objects: None });
+    map.policy.quotas[quota].quota =
+        Some(Quota { space_bytes: Some(rand::random()), objects: None });
     for _ in 0..groups {
         let at = map.groups.len() - 1 - random_range(0..GROUPS_PER_DISK as usize * disks);
         let group = &mut map.groups[at];

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::{StreamExt, stream};
 use keelhaul_chunks::StorageClient;
@@ -24,41 +25,70 @@ pub(super) struct Tally {
 
 /// It waits only a moment for more than the `wanted` share.
 pub(super) async fn ask(storage: &StorageClient, map: &ClusterMap, wanted: Share) -> Tally {
-    let mut all = serving_nodes(map);
-    all.sort_by_key(|node| node.down);
+    let all = in_turns(serving_nodes(map));
     let vouch = |at: usize| {
         let id = all[at].id;
         async move { (at, storage.vouch(id, map.policy.revoked_in).await) }
     };
-    let mut answers =
-        pin!(stream::iter(0..all.len()).map(vouch).buffer_unordered(PARALLEL_QUESTIONS));
-    let (mut heard, mut dates, mut is_map_stale) = (Vec::new(), Vec::new(), false);
-    let (mut deadline, mut suffices) = (Instant::now() + PEER_TIMEOUT, false);
+    let suffices = AtomicBool::new(false);
+    let questions = stream::iter((0..all.len()).take_while(|_| !suffices.load(Relaxed)));
+    let mut answers = pin!(questions.map(vouch).buffer_unordered(PARALLEL_QUESTIONS));
+    let (whole, mut heard) = (Nodes::of(&all), Nodes::default());
+    let (mut deadline, mut dates, mut is_map_stale) =
+        (Instant::now() + PEER_TIMEOUT, Vec::new(), false);
     while let Ok(Some((at, answer))) = timeout_at(deadline, answers.next()).await {
         match answer {
             Ok(date_ms) => {
-                heard.push(all[at]);
+                heard.add(all[at]);
                 dates.push((&*all[at].domain, date_ms));
             }
             Err(error) => is_map_stale |= error.kind == ErrorKind::StaleEpoch,
         }
-        if !suffices && share(&heard, &all) >= wanted {
+        if share(&heard, &whole) >= wanted && !suffices.swap(true, Relaxed) {
             // The first to answer may share a wrong clock, with one another or with this gateway.
-            (deadline, suffices) = (Instant::now() + CHECK_EVERY / 2, true);
+            deadline = Instant::now() + CHECK_EVERY / 2;
         }
     }
-    let date_ms = agreed_date(dates.into_iter(), domains(&all));
-    Tally { share: share(&heard, &all), is_map_stale, date_ms }
+    let date_ms = agreed_date(dates.into_iter(), whole.domains.len());
+    Tally { share: share(&heard, &whole), is_map_stale, date_ms }
+}
+
+/// The order in which to ask: a node of each domain in turn, so that a large cluster's half is soon heard.
+fn in_turns(nodes: Vec<&StorageNode>) -> Vec<&StorageNode> {
+    let mut turns = BTreeMap::<_, u32>::new();
+    let mut nodes = Vec::from_iter(nodes.into_iter().map(|node| {
+        let turn = turns.entry((node.down, &node.domain)).and_modify(|it| *it += 1).or_default();
+        ((node.down, *turn), node)
+    }));
+    nodes.sort_by_key(|it| it.0);
+    nodes.into_iter().map(|it| it.1).collect()
+}
+
+#[derive(Default)]
+struct Nodes<'a> {
+    count: usize,
+    domains: BTreeSet<&'a str>,
+}
+
+impl<'a> Nodes<'a> {
+    fn of(nodes: &[&'a StorageNode]) -> Self {
+        Self { count: nodes.len(), domains: nodes.iter().map(|it| &*it.domain).collect() }
+    }
+
+    fn add(&mut self, node: &'a StorageNode) {
+        self.count += 1;
+        self.domains.insert(&node.domain);
+    }
 }
 
 /// One machine may have most of the nodes, and its loss must stop no write. So domains count too.
-fn share(heard: &[&StorageNode], all: &[&StorageNode]) -> Share {
-    let are_half = 2 * heard.len() >= all.len();
-    if heard.len() == all.len() {
+fn share(heard: &Nodes<'_>, all: &Nodes<'_>) -> Share {
+    let are_half = 2 * heard.count >= all.count;
+    if heard.count == all.count {
         Share::All
-    } else if are_half && domains(heard) >= domains(all).min(2) {
+    } else if are_half && heard.domains.len() >= all.domains.len().min(2) {
         Share::HalfAndApart
-    } else if are_half || 2 * domains(heard) >= domains(all) {
+    } else if are_half || 2 * heard.domains.len() >= all.domains.len() {
         Share::Half
     } else {
         Share::Few
@@ -86,10 +116,6 @@ fn serving_nodes(map: &ClusterMap) -> Vec<&StorageNode> {
     map.storage_nodes.iter().filter(|it| !it.drained && !it.given_up && has_joined(it)).collect()
 }
 
-fn domains(nodes: &[&StorageNode]) -> usize {
-    BTreeSet::from_iter(nodes.iter().map(|it| &it.domain)).len()
-}
-
 #[cfg(test)]
 mod tests {
     use keelhaul_model::NodeId;
@@ -102,7 +128,7 @@ mod tests {
         let node = |domain: char| StorageNode { domain: domain.into(), ..Default::default() };
         let nodes = Vec::from_iter(domains.chars().map(node));
         let all = Vec::from_iter(&nodes);
-        share(&all[..heard], &all)
+        share(&Nodes::of(&all[..heard]), &Nodes::of(&all))
     }
 
     #[test]
@@ -115,6 +141,18 @@ mod tests {
     #[test]
     fn the_loss_of_a_domain_that_has_most_of_the_nodes_stops_no_write() {
         assert_eq!([3, 2].map(|heard| share_of(heard, "aabcccc")), [Share::Half, Share::Few]);
+    }
+
+    #[test]
+    fn every_domain_is_asked_before_any_is_asked_twice_and_nodes_that_are_down_last() {
+        let node = |it: char| StorageNode {
+            domain: it.to_ascii_lowercase().into(),
+            down: it.is_uppercase(),
+            ..Default::default()
+        };
+        let nodes = Vec::from_iter("aaaBbcc".chars().map(node));
+        let order = in_turns(Vec::from_iter(&nodes));
+        assert_eq!(String::from_iter(order.iter().map(|it| &*it.domain)), "abcacab");
     }
 
     #[test]
