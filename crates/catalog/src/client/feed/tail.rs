@@ -220,11 +220,12 @@ impl Shared {
                 let _ = timeout(REST, self.hurry.notified()).await;
             }
             let place = self.state.lock().place;
-            let read = log::fetch(router, log, place.number, READ_LIMITS, router.retry());
-            let Ok(Some(Some(fetched))) = self.range.shard.unless_unreached(true, read).await
-            else {
-                return Ok(());
-            };
+            // A tail that waits has no need of this room.
+            let read = Box::pin(self.range.shard.unless_unreached(
+                true,
+                log::fetch(router, log, place.number, READ_LIMITS, router.retry()),
+            ));
+            let Ok(Some(Some(fetched))) = read.await else { return Ok(()) };
             if fetched.went_back(place) || place.number < fetched.state.feed_start {
                 return Ok(());
             }
@@ -303,7 +304,7 @@ impl Sitter {
 
 impl Seat {
     /// What one holds besides its prefix, even if it has the tail and the bell to itself.
-    pub(super) const BYTES: u64 = 2 * Waiter::BYTES + 2048;
+    pub(super) const BYTES: u64 = 2 * Waiter::BYTES + 1024;
 
     /// Returns when its watcher is to [leave](Self::leave) and read. It is safe to cancel.
     pub(super) async fn woken(&mut self) -> Result<()> {
