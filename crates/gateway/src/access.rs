@@ -14,8 +14,8 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use keelhaul_catalog::{Author, Catalog};
-use keelhaul_model::cluster::{ClusterMap, Revocation};
-use keelhaul_model::{Error, ErrorKind};
+use keelhaul_model::cluster::{ClusterMap, Revocation, StoredPolicy, TenantLimits};
+use keelhaul_model::{Error, ErrorKind, Paged};
 use keelhaul_mux::{Budget, Probe, Quota};
 use keelhaul_node::token::{Claims, Rejected, Verifier};
 use keelhaul_node::{ConfigPath, reload};
@@ -72,6 +72,8 @@ impl VerifiedToken {
 pub(crate) struct Access {
     verifier: RwLock<Verifier>,
     revoked: RwLock<Revoked>,
+    /// The lists that are in force. Most maps leave them as they were.
+    adopted: Mutex<(Paged<Revocation>, Paged<TenantLimits>)>,
     connections: Mutex<Vec<(Arc<VerifiedToken>, Probe)>>,
     was_told: Notify,
     /// No revocation may reach this gateway, so it cannot tell which tokens are good.
@@ -98,10 +100,19 @@ struct Targets {
 
 impl Access {
     pub(crate) fn new(verifier: Verifier, map: &ClusterMap, budget: &Budget) -> Self {
-        let (revoked, connections, was_told, is_uninformed, least_date) = Default::default();
+        let (revoked, adopted, connections, was_told, is_uninformed, least_date) =
+            Default::default();
         let (verifier, listed_in) = (RwLock::new(verifier), AtomicU64::new(!map.stamp));
-        let access =
-            Self { verifier, revoked, connections, was_told, is_uninformed, least_date, listed_in };
+        let access = Self {
+            verifier,
+            revoked,
+            adopted,
+            connections,
+            was_told,
+            is_uninformed,
+            least_date,
+            listed_in,
+        };
         access.adopt(map, budget);
         access
     }
@@ -221,7 +232,7 @@ impl Access {
     /// Follows the map and the key files, and acts on them. Never returns.
     pub(crate) async fn enforce(
         &self,
-        maps: watch::Receiver<Arc<ClusterMap>>,
+        mut maps: watch::Receiver<Arc<ClusterMap>>,
         keys: Vec<ConfigPath>,
         budget: &Budget,
     ) {
@@ -232,16 +243,12 @@ impl Access {
         };
         let keys = reload::follow("token keys", in_force, move || Verifier::load(&keys), apply);
         let patrol = async {
-            let mut adopted = None::<Arc<ClusterMap>>;
+            maps.mark_changed();
             loop {
-                let map = maps.borrow().clone();
-                let (new, old) = (&map.policy, adopted.as_ref().map(|it| &it.policy));
-                if old.is_none_or(|it| {
-                    it.revocations != new.revocations || it.tenant_limits != new.tenant_limits
-                }) {
+                if maps.has_changed().unwrap_or(false) {
+                    let map = maps.borrow_and_update().clone();
                     self.adopt(&map, budget);
                 }
-                adopted = Some(map);
                 self.patrol();
                 sleep(2 * CHECK_EVERY).await;
             }
@@ -250,8 +257,14 @@ impl Access {
     }
 
     fn adopt(&self, map: &ClusterMap, budget: &Budget) {
-        self.revoked.write().of_map = Targets::of(&map.policy.revocations);
-        let quotas = map.policy.tenant_limits.iter().map(|it| {
+        let StoredPolicy { revocations, tenant_limits, .. } = &map.policy;
+        let mut adopted = self.adopted.lock();
+        if (revocations, tenant_limits) == (&adopted.0, &adopted.1) {
+            return;
+        }
+        *adopted = (revocations.clone(), tenant_limits.clone());
+        self.revoked.write().of_map = Targets::of(revocations);
+        let quotas = tenant_limits.iter().map(|it| {
             let (connections, streams, memory) = (it.connections, it.streams, it.memory_bytes);
             (it.tenant.clone(), Quota { connections, streams, memory })
         });
