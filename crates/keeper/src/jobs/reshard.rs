@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use keelhaul_catalog::{Load, Loads, Reading, Step};
 use keelhaul_model::ShardId;
+use keelhaul_model::note::Order;
 use tokio::time::{Instant, timeout};
 
 use super::{Job, crash_point};
-use crate::timers::{REQUEST_TIMEOUT, ROUND, SETTLE};
+use crate::timers::{REQUEST_TIMEOUT, ROUND, SETTLE, STATUS_TIMEOUT};
 use crate::{Error, Keeper, gateways};
 
 pub(super) struct Reshard {
@@ -81,13 +82,20 @@ impl Job for Reshard {
     }
 }
 
-/// Whether the next move would take keys to where clients cannot read them.
+/// Whether the next move would take keys to where clients cannot read or write them.
 async fn is_new_shard_unreached(keeper: &Keeper) -> bool {
     let map = keeper.map();
     let has_keys = |id| map.ranges.iter().any(|range| range.shard == id);
     let new = Vec::from_iter(map.shards.iter().filter(|it| !it.leaving && !has_keys(it.id)));
     if new.is_empty() || map.range_move.is_some() {
         return false;
+    }
+    for shard in &new {
+        let standing = keeper.catalog.order(shard.id, Order::default(), STATUS_TIMEOUT).await;
+        // It can confirm no write until it has been given its witnesses.
+        if standing.is_ok_and(|it| it.witnesses.is_none()) {
+            return true;
+        }
     }
     let answers = gateways::ask_all(keeper, &map).await;
     new.iter().any(|shard| gateways::most(&answers, |it| it.shards.contains(&shard.id.0)))
