@@ -26,6 +26,13 @@ Only the last was built. The others were weighed with the figures of [the feed](
 
 A shard knows subscriptions only by their hashes. So each member hashes the first eight folders of every object that it writes, whether or not anyone watches.
 
+## Figures
+
+On a busy machine, with 500 puts a second on eight shards, a put took 3.3 to 3.7 ms of CPU with no watcher, and 2.3 to 2.9 with 100. That difference is noise. The gateway read the
+catalog 0.1 times for each put. A run with 1,000 watchers gave no figure: each was a process, and the gateway's budget had no room for so many connections.
+
+A seat was at first charged 5 KiB, which broke the promise that a parked watch costs at most 8.
+
 ## What it leaves
 
 - A prefix with no folder, such as `img-`, has the tail read at every change of the bucket. That is still once for all watchers.

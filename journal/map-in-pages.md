@@ -27,4 +27,18 @@ A stored map from before needs no migration. It is the case in which the row of 
 **The lottery** had a table of every group's weight, which any disk's fullness changes. It now draws a group and weighs that one, and keeps it with that chance. The weight that
 counts as certain comes from a sample of 256 groups. Only a cluster that is nearly full has all its groups weighed.
 
+## What a large map showed
+
+`bench/fill/growth.py map` makes a map of 10,000 disks, 220,000 groups and 10,000 quotas, in 6 MB. Its first run gave no figure for a change, and a p99 of 73 ms beside
+changes against 10 without. The gateway was busy with something else. Every 30 s it asks storage nodes to vouch for it, and it sorted all their domains again at each answer. With
+10,000 that outlasts the time for the questions. It now counts as answers come, and asks each domain in turn, so half of the domains are enough. The stand-ins' certificates were
+also refused in that run, so the gateway kept dialling them.
+
+A gateway's patrol was made to skip maps whose revocations were those of the last that it had seen. That was wrong: other tasks adopt maps too, so a token that was revoked and
+reinstated between two patrols stayed refused.
+
+## What it leaves
+
+Every node still holds the whole map, and reads all of it at its start. A storage node needs only its own groups.
+
 **Topic:** The catalog. A change of the map costs what it changes.

@@ -30,4 +30,36 @@ and recovery needed no change. The price is that a bucket which is made again, a
 With 256 runs, a request for each was out of the question. So a shard now merges a range's runs itself, and leaps over folders. That helps older buckets too.
 It opens an iterator for each run. One iterator for all would be cheaper, but a seek in an empty run would wade through the next bucket's deleted keys.
 
+## Figures
+
+These are single runs of a build with assertions, on a machine whose load average was 60 to 150. `bench/fill/growth.py layouts` wrote 4,000 names of
+each layout to 16 shards. The first figure is the busiest shard's share of the newest thousand, before any split. A star means that the layout's smallest folder is within a stem.
+
+| Layout | Before stems | D = 0 | 1 | 2 | 3 |
+|---|---|---|---|---|---|
+| Flat | 0.07 | 0.07 | 0.07 | 0.07 | 0.07 |
+| title/rendition/n | 0.08 | 0.08 | 0.16 * | 0.10 * | 0.08 |
+| jobs/ascending/n | 0.08 | 0.08 | 1.0 * | 0.09 * | 0.08 |
+| year/month/day/minute/n | 0.08 | 0.08 | 1.0 * | 1.0 * | 1.0 * |
+| One prefix of four folders | 0.08 | 0.08 | 1.0 * | 1.0 * | 1.0 * |
+
+**The default is 2,** the only depth at which both titles and jobs spread their writes and list from one shard. Dates and one deep prefix are one stem at any such depth. They begin
+on one shard, which takes 20,000 writes a second, and can be split among four. D = 0 would spare them that, and no list would ever need fewer than all shards.
+
+What it costs, in milliseconds of the catalog's CPU with one shard, before stems and with D = 2:
+
+| Layout | A list of ten names | The top level, by folders | All 4,000 names |
+|---|---|---|---|
+| Flat | 1.2; 1.7 | 10.9; 16.0 | 12.0; 14.5 |
+| title/rendition/n | 1.5; 1.3 | 46.9; 7.4 | 14.1; 16.2 |
+| jobs/ascending/n | 2.3; 0.3 | 4.1; 2.6 | 10.6; 16.9 |
+| Dates | 2.1; too little to see | 4.5; 1.6 | 11.8; 13.1 |
+| One deep prefix | 2.2; 1.3 | 5.6; 3.1 | 12.0; 12.8 |
+
+With 16 shards a list of everything took 52 to 99 ms, where it had taken 29 to 58. The short lists there were lost in what 48 idle members use.
+
+After growing from 4 shards to 32, and from 16 to 32, the busiest took 1.2 times the mean of new writes. Before, half of them took none.
+
+Objects that are only one folder deep have no stem at the default, since a list of that folder must also find the stems beneath it. Such a bucket needs `--together 1`.
+
 **Topic:** The catalog. A folder is listed by one shard, and a busy one can still be split.

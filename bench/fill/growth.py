@@ -157,7 +157,9 @@ def measure_layouts(cluster: Cluster, args: argparse.Namespace) -> dict[str, obj
             cluster.upload(bucket, [name(n) for n in range(NAMES - NEWEST)])
             before = cluster.commands()
             cluster.upload(bucket, [name(n) for n in range(NAMES - NEWEST, NAMES)])
-            taken = [after - earlier for earlier, after in zip(before, cluster.commands(), strict=True)]
+            taken = [
+                after - earlier for earlier, after in zip(before, cluster.commands(), strict=True)
+            ]
             figures[bucket] = {
                 "busiest_shards_share": round(max(taken) / sum(taken), 2),
                 "folder": cost("-r", f"kh://{bucket}/{folder}"),
