@@ -72,7 +72,7 @@ pub fn record(input: &[u8]) {
         13 => _ = reread::<Counter>(bytes),
         14 => _ = reread::<LeaderRecord>(bytes),
         15 => _ = reread::<ClusterMap>(bytes),
-        16 => _ = reread::<Delta>(bytes).map(|delta| delta.apply(bytes)),
+        16 => _ = reread::<Delta>(bytes).map(|delta| delta.apply(&ClusterMap::default())),
         17 => {
             let mut file = Vec::new();
             let mut writer = backup::file::Writer::start(&mut file).expect("a vector");
