@@ -67,6 +67,7 @@
 - [A small write that is late goes to a second group too](hedged-small-writes.md). Two silent nodes had held a put for nine seconds.
 - [A call that is late gets a rival at another gateway](hedging-calls.md). Pings said nothing of a gateway that half works, and cancelling fed overloads.
 - [Repair goes by the idle time of each disk that it uses](idle-time-repair.md). One rate was too fast for a spinning disk, and too slow for an idle one.
+- [The leading keeper leases key ranges to the others](keepers-share-passes.md). One keeper did everything, and two restarts cost a whole audit.
 - [A pipe's bytes stay in memory until they are durable](keeping-a-pipes-bytes.md). Asking for a checkpoint early keeps a slow link busy.
 - [Moving a placement group is a repair](moving-a-group.md). So there is no progress to record or recover.
 - [Nodes call a gateway with ordinary requests](nodes-call-gateways.md). A refusal cannot wait, and should not mean success.
@@ -244,6 +245,7 @@
 - [A read that fails twice marks a catalog member's disk as damaged](catalog-read-errors.md). Counting the first failure could discard every disk of a shard.
 - [A read asks the leader for the keys, and another member for its term](catalog-reads.md). It is linearizable in one round trip, with no lease. The figures are from etcd.
 - [A catalog member tells a damaged log from a torn one](damaged-log-end.md). One flipped bit could silently drop 8 MB of writes.
+- [The keeper evens out the shards by what it measures](evening-out-shards.md). Only an empty shard was ever given anything.
 - [A shard's members are fixed, and keys move only to a place that is empty](fixed-shards.md). Old rows had brought deleted objects back.
 - [A shard grows from three members to five by changing over at once](growing-a-shard.md). From three members to five with no stop.
 - [Each commit counts its bucket's usage, and indexes by time what a rule covers](index-by-time.md). Expiry would have rested for 53 days.
@@ -256,6 +258,7 @@
 - [The cluster map has three parts, and one encoding](parts-of-the-map.md). Parts in the code need not be parts on the disk.
 - [A range of keys is copied while it is written, and no process locks the move](range-moves.md). Pausing writes for the whole copy took 11 s for 100,000 objects.
 - [A write stores its result in the commit of its object](receipts.md). Every retry must get the same answer.
+- [`recover` works on all shards at once, but still in one process](recovery-side-by-side.md). Every record had passed through one thread.
 - [A loss ends the cluster's generation, and one command builds the next](recovery.md). Accepting a loss in place gave two histories one identity.
 - [Late retries are refused by spans of dates](refusing-old-dates.md). With one cut-off date, a clock that was ahead blocked every write.
 - [A catalog member rejoins by moving its shard to a new term](rejoin-term.md). Its disk may be old, and it cannot tell.
