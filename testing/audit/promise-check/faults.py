@@ -16,7 +16,7 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from farm import CLIENTS, DEAD_AFTER_S, SETTINGS, shell, until
-from recovery import has_gone_back, recover, resume_collection
+from recovery import NO_LOSS, has_gone_back, recover, resume_collection
 from wire import Error
 
 HEALTHY_WITHIN_S, REPAIRED_WITHIN_S, APPLIED_WITHIN_S = 120, DEAD_AFTER_S + 40, 150
@@ -456,7 +456,7 @@ class Nemesis:
         for node in members:
             node.snapshot()
         for number in range(20):
-            shell(*self.farm.command("cp", __file__, f"kh://settings/lately/{self.kind}/{number}"))
+            shell(*self.farm.command("cp", __file__, f"kh://settings/lately-{self.kind}/{number}"))
         self.hold(4)
         for node in members:
             node.kill()
@@ -473,7 +473,7 @@ class Nemesis:
             (node.disk / "latest").rename(node.data)
 
     def claim_that_nothing_is_denied(self):
-        urls = [f"kh://settings/lately/{self.kind}/{it}" for it in range(20)]
+        urls = [f"kh://settings/lately-{self.kind}/{it}" for it in range(20)]
         with ThreadPoolExecutor(20) as pool:
             calls = pool.map(lambda it: self.farm.run("stat", it, "--timeout=3s"), urls)
             denied = sum(it.returncode == 3 for it in calls)
@@ -498,9 +498,9 @@ class Nemesis:
             self.claim_that_collection_is_held()
 
     @contextlib.contextmanager
-    def later_writes_given_up(self):
+    def later_writes_recovered(self):
         """Its body starts a shard on old copies. The loss must show, and is then recovered from."""
-        farm, folder = self.farm, f"kh://settings/lately/{self.kind}"
+        farm, folder = self.farm, f"kh://settings/lately-{self.kind}"
         self.struck += (members := farm.shard(1))
         for node in members:
             node.snapshot()
@@ -520,14 +520,15 @@ class Nemesis:
             self.claim([132], has_gone_back(farm), "resume-collection has pardoned a loss")
             self.claim_that_nothing_is_denied()
             said = recover(self).said
-            self.claim([136], "lacks confirmed writes" in said, f"the plan hides a loss: {said}")
+            self.claim([136, 491], NO_LOSS in said, f"the archive lacks writes: {said}")
+            self.claim_that_nothing_is_denied()
             resume_collection(self)
 
     @fault(94, 100, mild=False, times=0)
     def old_shard_after_a_resumption_timed_out(self):
         """The command is run while the shard is down, and the gateways sleep through its return."""
         command = self.farm.command("admin", "resume-collection", "--timeout=2s")
-        with self.later_writes_given_up() as members:
+        with self.later_writes_recovered() as members:
             with subprocess.Popen(
                 command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
             ) as process:
@@ -547,7 +548,7 @@ class Nemesis:
     def old_shard_whose_witnesses_restarted(self):
         for node in (keepers := self.farm.all("keeper")):
             node.kill()
-        with self.later_writes_given_up() as members:
+        with self.later_writes_recovered() as members:
             for node in (gateways := self.farm.all("gateway")):
                 node.kill()
             for node in members:

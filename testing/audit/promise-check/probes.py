@@ -27,7 +27,8 @@ now, MIB = time.monotonic, 1 << 20
 
 
 def new_prefix():
-    return f"probes/{os.urandom(8).hex()}/"
+    """One folder deep, so that its names are spread over the shards."""
+    return f"probes-{os.urandom(8).hex()}/"
 
 
 def place(name):
