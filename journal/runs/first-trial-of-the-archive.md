@@ -14,7 +14,8 @@ The build was `c1bc1f40`. Each scene ran once, on overloaded cores, so no time h
 | Disks are full, a snapshot is larger than their free room, and one is replaced. | Nothing was lost. But each attempt left a draft, and those took the last free bytes until objects were deleted. |
 | The new members' folders are lost while a recovery is interrupted. | The next run waits for ever, and names no node. |
 
-The first three have one cause: the keeper trusted a node's part of the archive for as long as its shelf had the same id.
+The first three have one cause: the keeper trusted a node's part of the archive for as long as its shelf had the same id. Since `36d83d1a` each start of a witness
+brings a snapshot, and all three pass. The last two were not run again.
 
 ## What held
 
@@ -33,6 +34,6 @@ Revocations were not tried here: only `puts_deletes_locks_receipts_and_revocatio
 
 All of 1,200 asyncio tasks that each piped 4 MiB from a download into an upload were saved: with the download first, with the upload first, and with a gateway killed.
 But beside one other upload that kept moving, none of 48 relays of 12 MiB on 16 slots was saved in a minute, where all were in 16 s without it.
-[The decision](../bugs/relays-take-every-slot.md) had foreseen that.
+[The decision](../bugs/relays-take-every-slot.md) had foreseen that. With the client of `d9dd4571`, all 48 were saved in 15 s.
 
 **Topic:** Testing and measuring. An archive that nobody checks must distrust every disk that may be old.

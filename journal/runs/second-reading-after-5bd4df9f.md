@@ -1,7 +1,7 @@
 # A second reading of the tests that changed after `5bd4df9f`
 
 A model that wrote neither side compared each test that had lost lines with its successor. Four checks had gone with no need, and are restored.
-One test is laxer and hides a failure. Verdicts are by reading alone, unless they name a run.
+One test was laxer and hid a failure, which has since been mended. Verdicts are by reading alone, unless they name a run.
 
 | Commit | What changed | Verdict | Why |
 |---|---|---|---|
@@ -18,6 +18,21 @@ One test is laxer and hides a failure. Verdicts are by reading alone, unless the
 | `2cb3ee30` | Dead nodes go while a gateway is silent, where they had to stay. | Covered | That wait protected a late commit. `1c57e288` tests that such a commit is refused. |
 | `fc1fb39d` | The test that too little memory is refused went. | Restored | The rule had moved to all roles, and no test reached it. It now tries three roles. |
 | `19ce9194` | The catalog's harness waits for each shard's empty list. | As strict | It fixes the scene that the tests were written for. |
-| `c1bc1f40` | `o_110_a_source_that_can_confirm_no_write_is_copied` begins again if its source stops serving. | **Laxer** | It still judges the mirror. But it was the only test to show [a warm leader that stops serving lists](the-archive-meets-every-suite.md), and it would loop until its time limit if that always happened. Eight rounds of that scene in a release build did not repeat it. |
+| `c1bc1f40` | `o_110_a_source_that_can_confirm_no_write_is_copied` begins again if its source stops serving. | **Laxer** | It still judges the mirror. But it was the only test to show [a warm leader that stops serving lists](the-archive-meets-every-suite.md), and it would loop until its time limit if that always happened. Eight rounds of that scene in a release build did not repeat it. `77c69a71` then mended a cause, and made the test strict again. |
+
+## Tests that changed with hedges, lines, stems and the leaders' trials
+
+The first row and the last four are judged from their authors' accounts, and the others from the changes themselves.
+
+| What changed | Verdict | Why |
+|---|---|---|
+| A shelf's id no longer outlasts a restart. | Another answer | The old assertion was [the bug](first-trial-of-the-archive.md). |
+| In the shard's simulator, a slow leader must be replaced once its followers get complaints, and not by itself. | Stricter in time, laxer in its trigger | It has 4 election timeouts for over 60 s, and a slow disk must cost no election. But the complaints are given by hand. `a_leader_on_a_slow_link_hands_over` still has real callers. |
+| That test takes any member's `claiming the lead` for the leader's `handing over`. | As strict | Another member must still lead. |
+| A stalled tenant's short stripe may count among the coded bytes. | As strict | Two exact sums are allowed, and both need the others' uploads to be coded. |
+| Go's test of slots knows one gateway, and the storage node's harness sends calls. | As strict | No assertion changed. |
+| The interrupted download that leaves nothing is of 30 MiB, and not 200. | Another answer | A larger one now keeps a draft, and has a test of its own. |
+| The lab's `Harness` switches hedged writes off. | **Laxer than the default** | Its tests count stored bytes exactly. So none of them shows that a hedge's spare chunk is collected. The fault suite and the gateway's tests keep the default. |
+| The simulator's grey faults no longer bound a bulk put at 1.2 s. | **Laxer than its first form** | About one seed in ten took 1.3 to 2.1 s. The check was loosened, and the system was not mended. The design chapter says when an upload moves. |
 
 **Topic:** Testing and measuring. Which changed tests asked for less, and what was restored.
