@@ -27,6 +27,7 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use crate::client::StorageClient;
 use crate::coded::Pieces;
 use crate::copies::{CaughtUp, Copies};
+use crate::held_back::await_held_back;
 use crate::node::Node;
 use crate::patience::Patience;
 use crate::quorum::SealRule;
@@ -443,7 +444,10 @@ impl OpenChunk {
         // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
         let lag = self.copies.lag(storage.shared.config.replica_lag);
         let members = self.copies.close();
-        let late_timeout = if self.copies.is_degraded() { Duration::ZERO } else { lag };
+        let mut late_timeout = if self.copies.is_degraded() { Duration::ZERO } else { lag };
+        if !late_timeout.is_zero() && !storage.scope.context.priority.is_small() {
+            late_timeout = Box::pin(await_held_back(&members, |it| it.is_held_back(), lag)).await;
+        }
         let (mut tries, began) = (0, Instant::now());
         loop {
             // The group may have changed since the chunk was opened.

@@ -13,6 +13,7 @@ mod coded;
 mod copies;
 mod guess;
 mod hedge;
+mod held_back;
 mod joiner;
 mod layout;
 mod link;

@@ -71,11 +71,7 @@ impl StorageClient {
             node.seals.was_timely();
             synced += 1;
             if synced == rule.quorum {
-                // In a full network the last copy is in our own queue, and repair would only lengthen that.
-                let is_queued = !self.scope.context.priority.is_small()
-                    && waiting.iter().chain([&node]).all(|it| it.is_held_back());
-                let least = if is_queued { rule.late_timeout } else { Duration::ZERO };
-                deadline = Instant::now() + margin(started.elapsed(), &node).max(least);
+                deadline = Instant::now() + margin(started.elapsed(), &node);
             }
         }
         if synced < rule.quorum {

@@ -16,6 +16,8 @@ pub(crate) struct Pace {
     pub(super) pong: Option<u64>,
     /// The batch must not end without a ping.
     pub(super) owes_ping: bool,
+    /// Whether each direction was paced, as last logged.
+    pub(super) was_held: [bool; 2],
 }
 
 impl Pace {

@@ -19,7 +19,14 @@ impl Shared {
         let pacer = Pacer::new(budget.crowds().clone(), self.account.tenant().id.0);
         let clock = budget.pace_clock();
         self.with(|state| {
-            let pace = Pace { pacer, clock, now: clock.now(), pong: None, owes_ping: false };
+            let pace = Pace {
+                pacer,
+                clock,
+                now: clock.now(),
+                pong: None,
+                owes_ping: false,
+                was_held: [false; 2],
+            };
             state.pace = Some(Box::new(pace));
             state.wire.hold_bulk();
             state.ping(Instant::now());
@@ -81,6 +88,10 @@ impl State {
             pace.pacer.spend(Out, blocks, self.wire.next_pong(), now);
         }
         let is_held = [Out, In].map(|direction| (direction, pace.pacer.is_holding(direction)));
+        let [sending, receiving] = is_held.map(|it| it.1);
+        if mem::replace(&mut pace.was_held, [sending, receiving]) != [sending, receiving] {
+            tracing::debug!(sending, receiving, "pacing bulk");
+        }
         if pace.owes_ping {
             self.ping(Instant::now());
             self.fill_while(batch, |state, _| state.pace.as_ref().is_some_and(|it| it.owes_ping));

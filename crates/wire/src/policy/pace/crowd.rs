@@ -12,7 +12,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
 use super::Direction;
-use super::lane::{Lane, Sample, WIDE, target};
+use super::lane::{CALM_FOR, Lane, Sample, WIDE, target};
 
 /// Paths whose round trips differ much do not share a window. Each of these begins another class.
 const DISTANCES: [f64; 3] = [0.003, 0.012, 0.048];
@@ -86,6 +86,11 @@ impl Crowd {
     /// Whether its members have met a queue lately.
     pub(super) fn is_pressed(&self, now: f64) -> bool {
         now - self.lane.queued_at < 1.0 + self.lane.level || now - self.alarmed_at < 0.2
+    }
+
+    /// The same of a longer time, by which a connection goes that knows nothing of its own path.
+    pub(super) fn was_pressed(&self, now: f64) -> bool {
+        self.is_pressed(now) || now - self.lane.queued_at < CALM_FOR
     }
 
     /// Makes room for a connection that has been moving a `window` in each `round`.

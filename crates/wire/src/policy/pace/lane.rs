@@ -23,6 +23,9 @@ const USUAL_PAUSE: f64 = 0.6;
 /// for the path itself, or for the drift of a clock.
 const ROUTINE_PAUSE: u64 = 16;
 
+/// Bulk stops being paced when it has met no queue for this long.
+pub(super) const CALM_FOR: f64 = 5.0;
+
 /// The part of its error that a window makes up in one round trip. More follows changes sooner, and swings more.
 const GAIN: f64 = 0.25;
 

@@ -91,7 +91,7 @@ impl Pacer {
         let (way, watch, mut at) = self.parts(direction, now);
         if way.is_none() && now - watch.sampled_at > STALE_AFTER {
             watch.sampled_at = now;
-            if at.crowds.lock(direction, Crowds::class_of(at.base)).is_pressed(now) {
+            if at.crowds.lock(direction, Crowds::class_of(at.base)).was_pressed(now) {
                 *way = Some(Box::new(Way::new(direction, 0.0, None, &at)));
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use super::crowd::{Crowd, Crowds, Ticket};
-use super::lane::{Lane, Sample, WIDE, target};
+use super::lane::{CALM_FOR, Lane, Sample, WIDE, target};
 use super::{Direction, Mark};
 
 /// After so long in the crowd's line, one block goes without a turn.
@@ -17,9 +17,6 @@ const APART_FOR: f64 = 1.0;
 
 /// How many of its own blocks a connection keeps in a queue that is not the crowd's.
 const OWN_BLOCKS: f64 = 0.7;
-
-/// It stops being paced when it has met no queue for this long.
-const CALM_FOR: f64 = 5.0;
 
 /// What a [`Way`] needs of its connection.
 pub(super) struct Setting<'a> {
