@@ -53,6 +53,7 @@ pub(crate) struct Inflow {
     pub(crate) withheld: u64,
     /// What the peer would like `window.granted` to be.
     pub(crate) asked_to: u64,
+    pub(crate) ticks_waited: u8,
     pub(crate) reclaim: Reclaim,
 }
 

@@ -14,6 +14,10 @@ use crate::policy::Mark;
 /// it is full.
 const CREDIT_RUN: u32 = 96;
 
+/// A stream that has waited for credit for so many ticks gets one block's, full though the network is. Its sender
+/// might take a longer wait for a fault. With fewer, more uploads begin stripes that they cannot fill.
+const MOST_TICKS: u8 = 16;
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub(super) struct Hold {
     /// Blocks of bulk since they were last counted, and the most that may be sent.
@@ -127,6 +131,7 @@ impl<B> Connection<B> {
             let flow = stream.inflow.as_mut()?;
             let blocks = flow.releasable(bounds).min(most.into());
             (flow.withheld, flow.unannounced) = (flow.withheld - blocks, flow.unannounced + blocks);
+            flow.ticks_waited = 0;
             Some((blocks as u32, flow.window.granted + flow.unannounced))
         })??;
         let hold = self.hold.as_mut()?;
@@ -137,6 +142,20 @@ impl<B> Connection<B> {
             hold.withholding.push_back(id);
         }
         Some((blocks, Mark::Credit(id, granted)))
+    }
+
+    pub(super) fn release_overdue_credit(&mut self) {
+        for id in self.hold.as_ref().map(|hold| hold.withholding.clone()).unwrap_or_default() {
+            self.change(id, |stream| {
+                let Some(flow) = &mut stream.inflow else { return };
+                flow.ticks_waited =
+                    if flow.releasable((1, 0)) > 0 { flow.ticks_waited + 1 } else { 0 };
+                if flow.ticks_waited >= MOST_TICKS {
+                    (flow.withheld, flow.unannounced, flow.ticks_waited) =
+                        (flow.withheld - 1, 1, 0);
+                }
+            });
+        }
     }
 
     /// How many blocks a stream's sender has asked for, and has not had credit for because that is withheld.

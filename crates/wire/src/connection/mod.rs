@@ -266,6 +266,7 @@ impl<B> Connection<B> {
 
     /// Notes that a [`TICK`](crate::policy::TICK) has passed, which renews the peer's right to send idle frames.
     pub fn tick(&mut self) {
+        self.release_overdue_credit();
         self.frame_allowance = MAX_UNPRODUCTIVE_FRAMES;
     }
 

@@ -220,3 +220,18 @@ fn t_71_credit_for_bulk_is_released_as_it_is_asked_for_and_counts_until_it_is_sp
     pass(&mut server, &mut client);
     assert_eq!(client.credit(ONE), 5);
 }
+
+#[test]
+fn t_71_a_stream_that_waits_for_credit_gets_some_however_full_the_network_is() {
+    let (mut client, mut server) = pacing_pair(1);
+    server.grant(ONE, 8);
+    queue(&mut client, ONE, 8);
+    let mut blocks = 0;
+    for _ in 0..56 {
+        pass(&mut client, &mut server);
+        server.tick();
+        pass(&mut server, &mut client);
+        blocks += server.count_bulk_received();
+    }
+    assert_eq!(blocks, 3);
+}

@@ -188,7 +188,9 @@ impl Network {
         if !it.path.has_pacer {
             return;
         }
-        it.pacer.on_kernel(Some((it.smoothed + lie, it.shortest)), now);
+        if it.pacer.wants_kernel(now) {
+            it.pacer.on_kernel(Some((it.smoothed + lie, it.shortest)), now);
+        }
         if direction == In {
             it.pacer.on_moved(In, (to - from) as u32, now);
         }

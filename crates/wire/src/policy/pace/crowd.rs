@@ -171,7 +171,7 @@ impl Crowd {
         if !self.lines.is_empty() {
             self.lane.on_limited(now);
         }
-        let delay = self.lane.filtered(sample.delay, 2);
+        let delay = self.lane.filtered(sample.delay, 3);
         self.lane.adjust(Sample { delay, ..sample }, OWN_BLOCKS, 0.0, now);
     }
 

@@ -6,7 +6,7 @@
 use std::mem;
 
 /// The most that a window ever is, in blocks. The least is one, so bulk always moves.
-const WIDEST: f64 = 8192.0;
+pub(super) const WIDEST: f64 = 8192.0;
 
 /// A window over this goes by the least of its last delays, since it has many and some are spikes.
 pub(super) const WIDE: f64 = 8.0;
@@ -28,6 +28,9 @@ pub(super) const CALM_FOR: f64 = 5.0;
 
 /// The part of its error that a window makes up in one round trip. More follows changes sooner, and swings more.
 const GAIN: f64 = 0.25;
+
+/// After so many round trips with little queue, a window grows faster and faster.
+const CALM_ROUNDS: f64 = 3.0;
 
 /// The most of a round trip that is put down to the hosts.
 const HOST_TIME: f64 = 0.01;
@@ -144,18 +147,20 @@ impl Lane {
         let foreign = foreign.max(self.foreign);
         let (allowed, ours) = (target + foreign, delay - foreign);
         let rounds = (f64::from(blocks) / self.window).min(1.0);
-        self.calm_rounds =
-            if ours < (allowed + foreign) / 4.0 { self.calm_rounds + rounds } else { 0.0 };
+        // A long path has more noise, and takes longer to fill.
+        let is_calm = ours < (allowed + foreign) / 4.0 + base / 40.0;
+        self.calm_rounds = if is_calm { self.calm_rounds + rounds } else { 0.0 };
         let slack = ((allowed - ours) / self.round).clamp(-2.0, 1.0);
         let mut change = GAIN * (own_blocks + self.window * slack);
-        if self.calm_rounds > 3.0 {
+        if self.calm_rounds > CALM_ROUNDS {
             // The path has room, and the longer it has had, the more there probably is.
-            change = change.max(self.window * ((self.calm_rounds - 3.0).exp2() / 32.0).min(1.0));
+            change =
+                change.max(self.window * ((self.calm_rounds - CALM_ROUNDS).exp2() / 32.0).min(1.0));
         }
         if change < 0.0 || now - self.limited_at < 2.0 * self.round {
             self.window = (self.window + rounds * change).clamp(1.0, WIDEST);
         } else {
-            self.calm_rounds = self.calm_rounds.min(3.0);
+            self.calm_rounds = self.calm_rounds.min(CALM_ROUNDS);
         }
     }
 

@@ -123,7 +123,8 @@ impl Pacer {
 
     /// So many blocks of bulk have left or arrived. Returns whether to ping, to learn of the queue.
     pub fn on_moved(&mut self, direction: Direction, blocks: u32, now: f64) -> bool {
-        let watch = &mut self.watches[direction as usize];
+        let (way, watch, at) = self.parts(direction, now);
+        way.iter_mut().for_each(|way| way.on_moved(blocks, &at));
         watch.moved_at = now;
         watch.queue.iter_mut().for_each(|it| it.2 = it.2.saturating_add(blocks));
         now - watch.sampled_at.max(self.pinged_at) > PROBE_AFTER && !self.is_holding(direction)
@@ -183,8 +184,9 @@ impl Pacer {
 
     /// Whether TCP's figures should be [given](Self::on_kernel) before the next frames.
     pub fn wants_kernel(&self, now: f64) -> bool {
+        let is_pinged = |it: &Watch| !self.has_times() && now - it.moved_at < STALE_AFTER;
         let is_needed = self.ways.iter().any(Option::is_some)
-            || self.watches.iter().any(|it| it.queue.is_some());
+            || self.watches.iter().any(|it| it.queue.is_some() || is_pinged(it));
         is_needed && now - self.kernel_at > KERNEL_EVERY || self.kernel_at == 0.0
     }
 

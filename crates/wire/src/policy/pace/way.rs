@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use super::crowd::{Crowd, Crowds, Ticket};
-use super::lane::{CALM_FOR, Lane, Sample, WIDE, target};
+use super::lane::{CALM_FOR, Lane, Sample, WIDE, WIDEST, target};
 use super::{Direction, Mark};
 
 /// After so long in the crowd's line, one block goes without a turn.
@@ -15,7 +15,8 @@ const LONGEST_WAIT: f64 = 2.0;
 /// A queue of its own looks like the crowd's, until it is held back. So one that has left stays away this long.
 const APART_FOR: f64 = 1.0;
 
-/// How many of its own blocks a connection keeps in a queue that is not the crowd's.
+/// How many of its own blocks a connection keeps in a queue. It is more than a crowd does, so that if the queue is the
+/// crowd's, that window is the narrower.
 const OWN_BLOCKS: f64 = 0.7;
 
 /// What a [`Way`] needs of its connection.
@@ -55,6 +56,8 @@ pub(super) struct Way {
     is_member: bool,
     /// When it was last found not to.
     left_at: f64,
+    /// Until it first lets a block go: when it began, and how many have moved since.
+    prelude: Option<(f64, u32)>,
     /// If it has met no queue by then, that which began it was a passing one.
     trial_ends_at: f64,
     /// The usual delay of this connection, and of the crowd at the same moments.
@@ -93,6 +96,7 @@ impl Way {
             delay,
             is_member: true,
             left_at: 0.0,
+            prelude: Some((at.now, 0)).filter(|_| direction == Direction::In),
             trial_ends_at: at.now + 0.2 + 10.0 * round,
             levels: None,
             ticket: None,
@@ -109,8 +113,24 @@ impl Way {
     /// TCP's round trip does not, and so bounds it. But that is an average, which lags when few blocks go, and
     /// on a short path so few never wait.
     pub(super) fn on_delay(&mut self, delay: f64, by_kernel: f64) {
-        let may_wait = self.lane.window > WIDE || self.class > 0;
-        self.delay = Some(if may_wait { delay.min(2.0 * by_kernel) } else { delay });
+        self.delay = Some(match self.class {
+            0 if self.lane.window <= WIDE => delay,
+            0 => delay.min(2.0 * by_kernel),
+            _ => delay.min(by_kernel),
+        });
+    }
+
+    /// Credit that was given before may take seconds to be spent. That shows how wide a window the path takes.
+    pub(super) fn on_moved(&mut self, blocks: u32, at: &Setting<'_>) {
+        let Some((since, moved)) = &mut self.prelude else { return };
+        *moved = moved.saturating_add(blocks);
+        let round = at.base + target(at.base);
+        if at.now - *since > 4.0 * round {
+            let window = (f64::from(*moved) * round / (at.now - *since)).clamp(2.0, WIDEST);
+            let lane = &mut at.crowds.lock(self.direction, self.class).lane;
+            lane.window =
+                (lane.window + window - mem::replace(&mut self.lane.window, window)).max(1.0);
+        }
     }
 
     /// How many blocks may go now. If none, `waker` is woken for its turn, or [`due`](Self::due) says when.
@@ -169,6 +189,7 @@ impl Way {
     }
 
     fn launch(&mut self, blocks: u32, end: End, now: f64) {
+        self.prelude = None;
         let shared = blocks.min(self.leave.1);
         self.leave = (self.leave.0 - blocks, self.leave.1 - shared);
         self.lane.flight += blocks;
@@ -242,19 +263,18 @@ impl Way {
     }
 
     fn adjust(&mut self, sample: Sample, crowd: &mut Crowd, now: f64) {
-        let (mut own_blocks, mut foreign) = (OWN_BLOCKS, 0.0);
+        let mut foreign = 0.0;
         if self.is_member {
             crowd.adjust(Sample { took: sample.took.min(self.patience), ..sample }, now);
-            // If the queue is the crowd's, it is for the crowd's window to be the narrower.
             self.lane.queued_at = self.lane.queued_at.max(crowd.lane.queued_at);
-            (own_blocks, foreign) = (own_blocks + 0.5, crowd.lane.foreign);
+            foreign = crowd.lane.foreign;
             if crowd.lane.is_paused() {
                 self.lane.skip_pause(now);
             }
         }
         self.patience = crowd.patience(sample.base);
         let delay = self.lane.filtered(sample.delay, if self.lane.window > WIDE { 3 } else { 1 });
-        self.lane.adjust(Sample { delay, ..sample }, own_blocks, foreign, now);
+        self.lane.adjust(Sample { delay, ..sample }, OWN_BLOCKS, foreign, now);
 
         if let Some(level) = crowd.telling_level(sample.base).filter(|_| crowd.is_pressed(now)) {
             let (own, theirs) = self.levels.get_or_insert((level, level));
@@ -302,7 +322,7 @@ impl Way {
     fn own_patience(&self, base: f64) -> f64 {
         match self.direction {
             Direction::Out => f64::INFINITY,
-            Direction::In => self.patience.max(2.0 * (base + self.delay.unwrap_or(0.0))),
+            Direction::In => self.patience.max(4.0 * (base + self.delay.unwrap_or(0.0))),
         }
     }
 
