@@ -134,6 +134,7 @@
 - [At every shared resource, the tenant that holds least goes next](one-fair-queue.md). A round robin gave more to tenants with large requests.
 - [A small upload is sent on its connection's credit](opening-allowance.md). Carrying it inside the opening frame would hold up the frames behind it.
 - [Under overload, new work is refused before anything is written](overload.md). A burst of 12 s had stopped puts for 67 s.
+- [A gateway holds bulk back by the delay that it measures, and its connections take turns in one window](pacing-bulk.md).
 - [A gateway starts work only as fast as its cores can run it](pacing-the-cpu.md). A modest tenant had waited for a core, and not in any queue.
 - [A stream that waits for its client costs a gateway 4 KiB](parked-streams.md). It was charged 12 KiB, and nobody had measured it.
 - [Each connection can reserve four slots for small operations](reserved-slots.md). Slow streams had taken every slot, and 1.3% of small gets were served.

@@ -36,6 +36,8 @@ and the first copy fitted either. That false alarm is not mended. Later commits 
 | 84 | One reading of the access log timed out. | The same minutes. |
 | 85, 86 | Beside a gateway that lacked a shard, 4 of 120 commands with a timeout of 5 s failed. | Not traced. The load was over 1,000, and 10 failed in a second run at about 600. It needs a quiet machine. |
 
+Both bugs have since been mended. A chunked live PUT begins with its first byte, and a gateway dates its log by the storage nodes' clocks if its own is behind.
+
 The override of the root could not set its scene at that load, and held in a second run. A short run of `three` (710380), meant to try the rig's new reading
 of clocks, drew no gateway's clock, so that change is untried. It broke 85, 90 and 111, and lacked 36 records of the access log from just before a kill of all nodes (182), which was not traced.
 
