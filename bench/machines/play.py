@@ -10,8 +10,8 @@ from pathlib import Path
 from . import plain
 from .layout import Layout
 
-START, PREFILL, WARMUP, SLACK = 10, 12, 8, 7
-"""The seconds that are left for each stage."""
+START, PREFILL, WARMUP, SLACK = 10, 12, 8, 14
+"""The seconds that are left for each stage. A load gives its last operations ten to end in."""
 
 
 def wait_until(moment: float) -> None:
