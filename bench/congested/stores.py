@@ -19,7 +19,7 @@ S3_PORT = 9000
 
 
 class Cluster:
-    def __init__(self, work: Path, has_fronts: bool) -> None:
+    def __init__(self, work: Path, has_fronts: bool, is_paced: bool) -> None:
         self.work = work
         self.processes: list[subprocess.Popen[bytes]] = []
         self.nodes = [(f"gateway-{n}", "gateway", it, 7400) for n, it in enumerate(GATEWAYS)]
@@ -39,6 +39,8 @@ class Cluster:
         text += '[settings.gateway]\nnode.memory = "1GiB"\nnode.threads = 2\ncache = "0B"\n'
         for role in "storage", "catalog", "keeper":
             text += f'[settings.{role}]\nnode.threads = 2\nnode.memory = "512MiB"\n'
+        if is_paced:
+            text = text.replace("node.threads", "node.pace_bulk = true\nnode.threads")
         (work / "topology.toml").write_text(text)
         run([KEELHAUL, "generate", work / "topology.toml", work / "farm"])
         self.target = ["--config", str(work / "farm/client.toml")]

@@ -48,6 +48,7 @@ struct State {
     /// For how long the peer's window has held TCP up in all, and when that last grew.
     unread: (u64, f64),
     is_clamped: bool,
+    paces: bool,
 }
 
 impl Gate {
@@ -60,6 +61,7 @@ impl Gate {
             measured_at: 0.0,
             unread: (0, 0.0),
             is_clamped: false,
+            paces: budget.paces(),
         }))
     }
 
@@ -120,6 +122,9 @@ impl State {
         tcp: &TcpStream,
         cx: &Context<'_>,
     ) -> Poll<usize> {
+        if !self.paces {
+            return Poll::Ready(wanted);
+        }
         if self.paid[direction as usize] == 0 && wanted > 0 {
             let (now, blocks) = (self.clock.now(), wanted.div_ceil(BLOCK_SIZE) as u32);
             self.pacer.settle(|_| 0, now);

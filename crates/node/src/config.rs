@@ -49,6 +49,12 @@ pub struct Config {
     /// Which code encrypts and decrypts its TLS records.
     #[serde(default)]
     pub tls_records: RecordLayer,
+    /// Holds bulk back while the network has a queue, which on a full link cuts the p99 of small operations
+    /// from a second to tens of milliseconds. It is off because it takes a network's jitter for a queue: on
+    /// virtual machines it cost three quarters of the bulk. Turn it on where an idle round trip varies by well
+    /// under a millisecond. See `journal/runs/sixteen-machines.md`.
+    #[serde(default)]
+    pub pace_bulk: bool,
 }
 
 impl Config {

@@ -62,6 +62,7 @@ impl Node {
 
         let memory = config.memory.unwrap_or_else(machine::default_budget);
         let budget = Budget::new(memory.max(Size::mib(1)).0);
+        budget.set_pacing(config.pace_bulk);
         let _trimming = AbortOnDropHandle::new(tokio::spawn(keelhaul_mux::trim_free_pages()));
         let version = env!("CARGO_PKG_VERSION");
         let monitor = start_monitor(config, role, &budget).await?;

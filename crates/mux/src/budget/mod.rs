@@ -17,7 +17,7 @@ mod tenant;
 use std::collections::HashMap;
 use std::pin::Pin;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll};
 use std::{fmt, mem};
@@ -138,6 +138,7 @@ struct Inner {
     /// The network too is shared by all of a process's connections.
     crowds: Crowds,
     pace_clock: PaceClock,
+    paces: AtomicBool,
 }
 
 struct Waiter {
@@ -219,7 +220,17 @@ impl Budget {
             lent: loan::Lent::default(),
             crowds: Crowds::default(),
             pace_clock: PaceClock::new(),
+            paces: AtomicBool::new(false),
         }))
+    }
+
+    /// Whether its later connections may hold bulk back while the network has a queue. At first they may not.
+    pub fn set_pacing(&self, is_on: bool) {
+        self.0.paces.store(is_on, Relaxed);
+    }
+
+    pub(crate) fn paces(&self) -> bool {
+        self.0.paces.load(Relaxed)
     }
 
     pub(crate) fn pace_clock(&self) -> PaceClock {

@@ -14,8 +14,11 @@ use crate::budget::Budget;
 use crate::socket::Batch;
 
 impl Shared {
-    /// Has this end pace the connection, in turn with the others of `budget`.
+    /// Has this end pace the connection, in turn with the others of `budget`, if that paces at all.
     pub(crate) fn pace(&self, budget: &Budget) {
+        if !budget.paces() {
+            return;
+        }
         let pacer = Pacer::new(budget.crowds().clone(), self.account.tenant().id.0);
         let clock = budget.pace_clock();
         self.with(|state| {

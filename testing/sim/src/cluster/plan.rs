@@ -52,6 +52,7 @@ pub(super) struct Size {
 pub(super) struct Settings {
     pub(super) threads: usize,
     pub(super) tls_records: RecordLayer,
+    pub(super) paces_bulk: bool,
     pub(super) gateway_memory_mib: u64,
     /// Half of all histories have none, so that it hides no loss.
     pub(super) cache_mib: Option<u64>,
@@ -167,6 +168,7 @@ impl Plan {
         plan.faults.kinds.extend(Kind::GREY.into_iter().filter(|_| dice.0.f64() < 0.3));
         plan.settings.share_after = dice.millis(&[0, 0, 1000]);
         plan.settings.balance_every = dice.millis(&[2000, 300_000]);
+        plan.settings.paces_bulk = dice.0.bool();
         plan
     }
 
@@ -223,6 +225,7 @@ impl Settings {
                 RecordLayer::InPlace,
                 RecordLayer::Rustls,
             ]),
+            paces_bulk: false,
             gateway_memory_mib: dice.pick(&[32, 32, 256]),
             cache_mib: Some(0),
             storage_memory_mib: dice.pick(&[32, 256]),

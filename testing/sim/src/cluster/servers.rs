@@ -58,6 +58,7 @@ impl Server {
             memory: Some(Size::mib(memory_mib)),
             threads: None,
             tls_records: settings.tls_records,
+            pace_bulk: settings.paces_bulk,
         };
         let catalog = CatalogConfig { endpoints: roster.shards[0].clone() };
         match role {
