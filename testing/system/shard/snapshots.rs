@@ -25,6 +25,18 @@ fn lost_links(member: &Member, to: &str) -> usize {
     log.lines().filter(|it| it.contains("no link") && it.contains(to)).count()
 }
 
+/// Whether the kernel still has a connection that `member` has made to `to`.
+fn has_link(member: &Member, to: &Member) -> bool {
+    let files = fs::read_dir(format!("/proc/{}/fd", member.pid())).unwrap().flatten();
+    let files = Vec::from_iter(files.filter_map(|it| fs::read_link(it.path()).ok()));
+    let port = format!(":{:04X}", to.address.port());
+    fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        let is_established = fields[2].ends_with(&port) && fields[3] == "01";
+        is_established && files.contains(&format!("socket:[{}]", fields[9]).into())
+    })
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_b_a_member_that_comes_back_with_its_memory_does_not_vote_with_an_old_log() {
     let mut shard = Shard::plan(3, "");
@@ -82,6 +94,8 @@ async fn p1_b_a_restored_member_that_nobody_can_correct_waits_for_the_notes() {
     freeze(&shard.members[restored]);
     eventually("its link has ended", async || lost_links(&shard.members[ignorant], &name) > before)
         .await;
+    let has_link_back = || has_link(&shard.members[restored], &shard.members[ignorant]);
+    eventually("the link the other way has ended", async || !has_link_back()).await;
     freeze(&shard.members[ignorant]);
 
     shard.members[restored].keep_old_disk();

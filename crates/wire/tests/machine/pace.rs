@@ -317,7 +317,7 @@ fn t_71_connections_with_links_of_their_own_are_not_held_to_each_others() {
 }
 
 #[test]
-fn t_71_clocks_may_differ_and_drift_and_step() {
+fn t_70_t_71_clocks_may_differ_and_drift_and_step() {
     for clock in [(240.0, 0.0), (-0.003, 0.0), (0.0, 2e-4), (0.5, -2e-4)] {
         for direction in [Out, In] {
             let paths = of_two(16, Path { clock, direction, ..NEAR });
