@@ -860,7 +860,7 @@
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of the tests that changed after `5bd4df9f`](runs/second-reading-after-5bd4df9f.md). Which changed tests asked for less, and what was restored.
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
-- [The pacer and the hedges on sixteen machines](runs/sixteen-machines.md).
+- [The pacer and the hedges on sixteen machines](runs/sixteen-machines.md). The pacer took a real network's jitter for a queue.
 - [The archive meets every suite](runs/the-archive-meets-every-suite.md). Run every suite before a change of format lands, not after.
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
 - [Two mutants that the simulator had stopped noticing](runs/two-surviving-mutants.md).
