@@ -3,7 +3,7 @@
 No read was stale or corrupt, and no saved object was lost, in any run that is listed here. Two things were wrong: `mount` could save a killed writer's half of a file, which is mended,
 and **on full links with faults, large uploads starve and time out since the pacer came.** [The archive's first trial](first-trial-of-the-archive.md) has a page of its own.
 
-All ran on one machine of 32 cores, at a load of 100 to 900. So only the order of things is evidence, and no time is. The last build that was checked is `651b476b`.
+All ran on one machine of 32 cores, at a load of 100 to 900. So only the order of things is evidence, and no time is. The promises' rig last ran on `651b476b`.
 
 ## The promises' rig
 
@@ -50,6 +50,10 @@ at `d9dd4571` with a larger share, so it is put down to that, but is not traced.
 
 So small calls gained twentyfold, and uploads lost half. Most of those that failed had timed out waiting for credit or for their commit, with an unknown outcome.
 The cause is not traced. Other changes lie between the builds, and starved cores may look like a queue to the pacer.
+
+It needs no fault: in one round with none, five uploads timed out waiting for their commit. **It is open.** The pacer's author's build with the changes of `82cf2938` and `3a4bf655`
+did no better on those seeds, as the load fell to 80: 33 and 39 uploads were saved, and 19 and 13 were not. It has no expected failure. Three smaller scenes on one shaped loopback
+failed no upload, though one of them saved 27 where the older build saved 53.
 
 ## Folders, events, stems and copies
 

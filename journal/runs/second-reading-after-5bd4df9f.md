@@ -22,7 +22,7 @@ One test was laxer and hid a failure, which has since been mended. Verdicts are 
 
 ## Tests that changed with hedges, lines, stems and the leaders' trials
 
-The first row and the last four are judged from their authors' accounts, and the others from the changes themselves.
+Rows two to four, and the last, are judged from the changes themselves. The others rest on their authors' accounts.
 
 | What changed | Verdict | Why |
 |---|---|---|
@@ -34,5 +34,9 @@ The first row and the last four are judged from their authors' accounts, and the
 | The interrupted download that leaves nothing is of 30 MiB, and not 200. | Another answer | A larger one now keeps a draft, and has a test of its own. |
 | The lab's `Harness` switches hedged writes off. | **Laxer than the default** | Its tests count stored bytes exactly. So none of them shows that a hedge's spare chunk is collected. The fault suite and the gateway's tests keep the default. |
 | The simulator's grey faults no longer bound a bulk put at 1.2 s. | **Laxer than its first form** | About one seed in ten took 1.3 to 2.1 s. The check was loosened, and the system was not mended. The design chapter says when an upload moves. |
+| The test of a full connection has 600 slow streams, and not 200. | As strict | Spare connections now give 200 all a slot, so that scene was no longer set. |
+| A small delta of the map may have 96 bytes, and not 64. The fuzzing of cursors does not check the bucket's bytes. | Another answer | Both formats changed. The delta's test has four kinds of change for one. |
+| Stems and grey faults change what fixed seeds draw. | As strict | The same seeds now play other histories. |
+| A restored member's test also waits until the link that this member had made has ended. | As strict | It failed once with a stale read, over a link that outlasted the snapshot. The test assumes that none does, and the guarantees except that case. No test shows that exception. |
 
 **Topic:** Testing and measuring. Which changed tests asked for less, and what was restored.
