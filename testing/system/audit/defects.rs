@@ -196,6 +196,12 @@ const WRITE_STRIPES: &str = r#"
 
 /// As [`catches`], on seven storage nodes.
 fn catches_when_coded(defect: &str, broken: &str, scenario: impl Fn(&Cluster, &mut Trial)) {
+    let report = judge_when_coded(defect, scenario);
+    assert!(report["cases"][broken].as_u64() > Some(0), "{broken} is not named: {report:#}");
+}
+
+/// Requires a sound cluster to pass, and gives the report of one with the defect.
+fn judge_when_coded(defect: &str, scenario: impl Fn(&Cluster, &mut Trial)) -> Value {
     let builder = Cluster::builder().gateways(1).storage(7).set("keeper.dead_after=1s");
     let judge = |builder: Builder| {
         let cluster = builder.start();
@@ -206,8 +212,7 @@ fn catches_when_coded(defect: &str, broken: &str, scenario: impl Fn(&Cluster, &m
         trial.judge()
     };
     assert_passes(&judge(builder.clone()));
-    let report = judge(builder.env("KEELHAUL_DEFECT", defect));
-    assert!(report["cases"][broken].as_u64() > Some(0), "{broken} is not named: {report:#}");
+    judge(builder.env("KEELHAUL_DEFECT", defect))
 }
 
 #[test]
@@ -249,7 +254,7 @@ fn p1_b_parity_that_was_not_zeroed_is_caught() {
 
 #[test]
 fn p1_c_success_with_no_piece_to_spare_is_caught() {
-    catches_when_coded("no-spare-piece", "P1.f", |cluster, trial| {
+    let scenario = |cluster: &Cluster, trial: &mut Trial| {
         cluster.stop_repair();
         let commits = || cluster.metric("gateway-0", "keelhaul_coded_bytes_total");
         let (nodes, before) = (cluster.names("storage"), commits());
@@ -259,7 +264,9 @@ fn p1_c_success_with_no_piece_to_spare_is_caught() {
         // The gateway must not know in advance, or it would write copies.
         absent.iter().for_each(|node| cluster.pause(node));
         let mut bench = trial.start(WRITE_STRIPES);
-        wait_until("stripes are on their way", || commits() > before);
+        wait_until("stripes are on their way", || {
+            commits() > before || bench.try_wait().unwrap().is_some()
+        });
         // A node that has been slow may get none, so the end of the writes will do too.
         wait_until("the other nodes have sealed pieces", || {
             present.iter().zip(&sealed_before).all(|(node, before)| sealed(node) > *before)
@@ -268,7 +275,12 @@ fn p1_c_success_with_no_piece_to_spare_is_caught() {
         absent.iter().for_each(|node| cluster.kill(node));
         bench.wait().unwrap();
         cluster.wipe("storage-2");
-    });
+    };
+    // The defect acts only on a stripe that goes to both absent nodes before the gateway has noticed them,
+    // which nothing outside can force. A sound cluster must pass every time that the scene is set.
+    let is_caught =
+        |_| judge_when_coded("no-spare-piece", scenario)["cases"]["P1.f"].as_u64() > Some(0);
+    assert!((0..6).any(is_caught), "P1.f is never named");
 }
 
 #[test]
