@@ -196,23 +196,38 @@ const WRITE_STRIPES: &str = r#"
 
 /// As [`catches`], on seven storage nodes.
 fn catches_when_coded(defect: &str, broken: &str, scenario: impl Fn(&Cluster, &mut Trial)) {
-    let report = judge_when_coded(defect, scenario);
-    assert!(report["cases"][broken].as_u64() > Some(0), "{broken} is not named: {report:#}");
+    catches_when_staged(defect, broken, |cluster, trial, _| {
+        scenario(cluster, trial);
+        true
+    });
 }
 
-/// Requires a sound cluster to pass, and gives the report of one with the defect.
-fn judge_when_coded(defect: &str, scenario: impl Fn(&Cluster, &mut Trial)) -> Value {
+/// The same for a scene that may not come about, and is then set again on a new cluster. `scenario` is told
+/// whether the defect is planted, and says whether the scene has come about.
+fn catches_when_staged(
+    defect: &str,
+    broken: &str,
+    scenario: impl Fn(&Cluster, &mut Trial, bool) -> bool,
+) {
     let builder = Cluster::builder().gateways(1).storage(7).set("keeper.dead_after=1s");
-    let judge = |builder: Builder| {
-        let cluster = builder.start();
-        let mut trial = Trial::on(&cluster);
-        trial.run(WRITE_STRIPES);
-        assert!(cluster.metric("gateway-0", "keelhaul_coded_bytes_total") > 0.0);
-        scenario(&cluster, &mut trial);
-        trial.judge()
+    let judge = |builder: Builder, has_defect: bool| {
+        let stage = |_| {
+            let cluster = builder.clone().start();
+            let mut trial = Trial::on(&cluster);
+            trial.run(WRITE_STRIPES);
+            assert!(cluster.metric("gateway-0", "keelhaul_coded_bytes_total") > 0.0);
+            let is_staged = scenario(&cluster, &mut trial, has_defect);
+            let report = trial.judge();
+            if !has_defect {
+                assert_passes(&report);
+            }
+            is_staged.then_some(report)
+        };
+        (0..6).find_map(stage).expect("the scene has not come about")
     };
-    assert_passes(&judge(builder.clone()));
-    judge(builder.env("KEELHAUL_DEFECT", defect))
+    judge(builder.clone(), false);
+    let report = judge(builder.env("KEELHAUL_DEFECT", defect), true);
+    assert!(report["cases"][broken].as_u64() > Some(0), "{broken} is not named: {report:#}");
 }
 
 #[test]
@@ -254,7 +269,7 @@ fn p1_b_parity_that_was_not_zeroed_is_caught() {
 
 #[test]
 fn p1_c_success_with_no_piece_to_spare_is_caught() {
-    let scenario = |cluster: &Cluster, trial: &mut Trial| {
+    catches_when_staged("no-spare-piece", "P1.f", |cluster, trial, has_defect| {
         cluster.stop_repair();
         let commits = || cluster.metric("gateway-0", "keelhaul_coded_bytes_total");
         let (nodes, before) = (cluster.names("storage"), commits());
@@ -275,12 +290,14 @@ fn p1_c_success_with_no_piece_to_spare_is_caught() {
         absent.iter().for_each(|node| cluster.kill(node));
         bench.wait().unwrap();
         cluster.wipe("storage-2");
-    };
-    // The defect acts only on a stripe that goes to both absent nodes before the gateway has noticed them,
-    // which nothing outside can force. A sound cluster must pass every time that the scene is set.
-    let is_caught =
-        |_| judge_when_coded("no-spare-piece", scenario)["cases"]["P1.f"].as_u64() > Some(0);
-    assert!((0..6).any(is_caught), "P1.f is never named");
+        // The defect acts only on a stripe that went to both absent nodes before the gateway noticed them.
+        let is_lost = || {
+            let mut read = cluster.command();
+            read.args(["cp", "-r", &format!("kh://{BUCKET}/")]).arg(cluster.dir().join("read"));
+            !read.output().unwrap().status.success()
+        };
+        commits() > before && (!has_defect || is_lost())
+    });
 }
 
 #[test]
