@@ -853,6 +853,7 @@
 ### Testing and measuring
 
 - [The audit of hedges, lines, the pacer, stems and folders](runs/audit-of-hedges-the-pacer-and-folders.md). Judge a pacer by the uploads that fail, and not only by the small calls that it speeds up.
+- [Calls, hedges, stems and the pacer meet every suite](runs/calls-hedges-and-stems-meet-every-suite.md). Build the program before a change lands: clippy does not see every error.
 - [What plain calls, hedges and stems cost together](runs/cost-of-calls-hedges-and-stems.md).
 - [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
 - [The first trial of the archive by someone who did not write it](runs/first-trial-of-the-archive.md). An archive that nobody checks must distrust every disk that may be old.
