@@ -1,6 +1,8 @@
 """Which machine does what, and the load that the clients offer."""
 
+import itertools
 from dataclasses import dataclass
+from typing import NamedTuple
 
 UPLOADS = 0.4
 """Bytes uploaded for each byte that is downloaded."""
@@ -10,37 +12,55 @@ CLIENTS_ON_A_MACHINE = 8
 CONNECTIONS = 4
 SMALL_GETS, SMALL_PUTS, SMALL_BYTES = 8, 3, 15_500
 """A second on each connection, and their mean size."""
-PORTS = {"gateway": 7400, "storage": 7410, "catalog": 7420, "keeper": 7430}
+PLAIN_CONNECTIONS = 25
+"""Of each client machine, while the ceiling is measured."""
+PORTS = {"gateway": 7400, "storage": 7410, "keeper": 7420, "catalog": 7600}
+ROLES = ["catalog", "gateway", "storage", "client"]
+
+
+class Node(NamedTuple):
+    name: str
+    role: str
+    port: int
+    shard: int | None = None
 
 
 @dataclass(frozen=True)
 class Layout:
-    """Three members of one shard, and then gateways, storage nodes and clients as 3 : 6 : 4."""
+    """The hosts are the catalog's, and then the gateways', the storage nodes' and the clients'."""
 
     hosts: list[str]
+    counts: list[int]
+    """Of the machines of each of those four."""
+    shards: int
 
     def machines(self, role: str) -> list[str]:
-        rest = self.hosts[3:]
-        gateways, clients = len(rest) * 3 // 13, len(rest) * 4 // 13
-        return {
-            "catalog": self.hosts[:3],
-            "keeper": rest[gateways : gateways + 1],
-            "gateway": rest[:gateways],
-            "storage": rest[gateways:-clients],
-            "client": rest[-clients:],
-        }[role]
+        if role == "keeper":
+            return self.machines("catalog")[:2]
+        place = ROLES.index(role)
+        return self.hosts[sum(self.counts[:place]) :][: self.counts[place]]
 
-    def nodes_on(self, host: str) -> list[tuple[str, str]]:
-        """The name and the role of each."""
-        roles = [role for role in PORTS if host in self.machines(role)]
-        return [(f"{role}-{self.machines(role).index(host)}", role) for role in roles]
+    def gateway_of(self, host: str, turn: int = 0) -> str:
+        """Spreads the machines' plain connections evenly over the gateways."""
+        gateways = self.machines("gateway")
+        return gateways[(self.hosts.index(host) * PLAIN_CONNECTIONS + turn) % len(gateways)]
+
+    def nodes_on(self, host: str) -> list[Node]:
+        roles = [role for role in PORTS if host in self.machines(role) and role != "catalog"]
+        nodes = [Node(f"{it}-{self.machines(it).index(host)}", it, PORTS[it]) for it in roles]
+        catalog = self.machines("catalog")
+        for shard, member in itertools.product(range(self.shards), range(3)):
+            if catalog[(3 * shard + member) % len(catalog)] == host:
+                port = PORTS["catalog"] + 2 * shard
+                nodes.append(Node(f"catalog-{shard}-{member}", "catalog", port, shard))
+        return nodes
 
     def topology(self) -> str:
         text = "nodes = [\n"
         for number, host in enumerate(self.hosts):
-            for name, role in self.nodes_on(host):
-                shard = ", shard = 0" if role == "catalog" else ""
-                place = f'machine = "m{number}", port = {PORTS[role]}{shard}'
+            for name, role, port, shard in self.nodes_on(host):
+                place = f'machine = "m{number}", port = {port}'
+                place += "" if shard is None else f", shard = {shard}"
                 text += f'{{ name = "{name}", role = "{role}", {place} }},\n'
         text += "]\n[machines]\n"
         for number, host in enumerate(self.hosts):

@@ -9,7 +9,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from .layout import COPIES, UPLOADS, Layout
+from .layout import COPIES, PLAIN_CONNECTIONS, UPLOADS, Layout
 
 PORT = 7500
 PIECE = 1 << 18
@@ -67,7 +67,7 @@ def serve(layout: Layout, host: str) -> None:
             in_background(answer, tuned(listener.accept()[0]))
 
 
-def ceiling(layout: Layout, seconds: float) -> float:
+def ceiling(layout: Layout, host: str, seconds: float) -> float:
     """The bytes a second that this client machine downloads, beside its uploads and the others'."""
     end, ended = time.time() + seconds, list[float]()
 
@@ -77,8 +77,8 @@ def ceiling(layout: Layout, seconds: float) -> float:
                 cycle([], [tcp])
                 ended.append(time.time())
 
-    for gateway in 4 * layout.machines("gateway"):
-        in_background(work, gateway)
+    for turn in range(PLAIN_CONNECTIONS):
+        in_background(work, layout.gateway_of(host, turn))
     time.sleep(seconds)
     counted = 0.8 * seconds
     return sum(end - counted < it < end for it in ended) * DOWN * PIECE / counted
