@@ -3,12 +3,15 @@
 usage: jobs.py JOB PREFIX, with KEELHAUL_CONFIG set. Each prints its claims, one line of JSON each.
 """
 
+import asyncio
 import contextlib
 import io
+import itertools
 import json
 import os
 import re
 import signal
+import statistics
 import subprocess
 import sys
 import time
@@ -272,7 +275,77 @@ def stall(client):
         claim([70, 82], is_whole, "a stalled put is wrong")
 
 
+def pipe_downloads_into_uploads(_: keelhaul.Client) -> None:
+    """There are more of them than the connection has slots."""
+    client = keelhaul.Client(connections=1, memory=64 * MIB, timeout=60)
+    client.put(BUCKET, PREFIX + "source", data := os.urandom(600_000))
+
+    def pipe(number: int) -> int:
+        with client.reader(BUCKET, PREFIX + "source") as reader:
+            first = reader.read(1000)
+            with client.writer(BUCKET, f"{PREFIX}{number}") as writer:
+                writer.write(first)
+                while piece := reader.read(100_000):
+                    writer.write(piece)
+        return int(writer.written.size)
+
+    with ThreadPoolExecutor(200) as pool:
+        claim([495], set(pool.map(pipe, range(200))) == {len(data)}, "a piped copy is short")
+
+
+def run_away(client: keelhaul.Client) -> None:
+    """Another client of the tenant keeps 2,000 puts under way."""
+
+    async def flood() -> list[float]:
+        async def work(number: int) -> None:
+            while not modest.done():
+                start = time.monotonic()
+                with contextlib.suppress(keelhaul.Error):
+                    await runaway.put(BUCKET, f"{PREFIX}{number}", b"bytes")
+                waits.append(time.monotonic() - start)
+
+        waits: list[float] = []
+        async with keelhaul.AsyncClient(connections=16) as runaway:
+            await asyncio.gather(*map(work, range(2000)))
+        return waits
+
+    def one_at_a_time() -> list[float]:
+        time.sleep(2)
+        times = [time.monotonic()]
+        while times[-1] < times[0] + 6:
+            client.put(BUCKET, PREFIX + "modest", b"bytes")
+            times.append(time.monotonic())
+        return [b - a for a, b in itertools.pairwise(times)]
+
+    modest = ThreadPoolExecutor().submit(one_at_a_time)
+    its, ours = statistics.median(asyncio.run(flood())), statistics.median(modest.result())
+    claim([500], ours < its / 2, f"a put took {ours:.3f} s, and one of a runaway {its:.3f} s")
+
+
+def outrun_a_gateway(_: keelhaul.Client) -> None:
+    """The rule in FAULT cuts one gateway from the cluster, while it still answers its clients."""
+    client = keelhaul.Client(connections=6)
+    client.put(BUCKET, PREFIX + "film", data := os.urandom(24 * MIB))
+    readers = [client.reader(BUCKET, PREFIX + "film") for _ in range(6)]
+    for reader in readers:
+        reader.read(1)
+    client.put(BUCKET, PREFIX + "film", b"newer")
+
+    def timed(number: int) -> float:
+        start = time.monotonic()
+        client.put(BUCKET, f"{PREFIX}{number}", b"bytes", if_absent=True)
+        return time.monotonic() - start
+
+    subprocess.run(["nft", os.environ["FAULT"]], check=True)
+    with ThreadPoolExecutor(12) as pool:
+        slowest = max(pool.map(timed, range(120)))
+        claim([496, 497], slowest < 1, f"a put took {slowest:.2f} s beside a cut gateway")
+        is_right = all(pool.map(lambda it: it.read() == data[1:], readers))
+    claim([497], is_right, "a download did not go on with its version")
+
+
 RESENDS = resend_by_a_command, outlive_the_bucket, resend_beside_a_pause
 JOBS = {it.__name__: it for it in (fail, lose_the_cluster, *RESENDS, fork, stall)}
 JOBS |= {it.__name__: it for it in (close_a_writer, transfer_files)}
+JOBS |= {it.__name__: it for it in (pipe_downloads_into_uploads, run_away, outrun_a_gateway)}
 JOBS[sys.argv[1]](keelhaul.Client())

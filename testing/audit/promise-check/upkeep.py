@@ -74,7 +74,7 @@ async def read_and_delete_on_full_disks(nemesis: Any) -> None:
         await asyncio.sleep(2.5)
         codes = [await code_of(link.get(place(name)))]
         codes += [await code_of(link.call("delete", place(name) | {3: new_key()}))]
-        nemesis.claim([102, 324], codes == ["OK"] * 2, f"a get and a delete got {codes}")
+        nemesis.claim([102, 324, 494], codes == ["OK"] * 2, f"a get and a delete got {codes}")
         await filling
         nemesis.heal()
         for _ in range(20):

@@ -1,0 +1,141 @@
+"""A bucket as a folder: `run` and `mount`."""
+
+import contextlib
+import errno
+import os
+import re
+import subprocess
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+from errands import Dropped
+from farm import until
+from teller import Teller
+from telling import story
+
+
+def is_mounted(folder: Path) -> bool:
+    return f" {folder} " in Path("/proc/self/mounts").read_text()
+
+
+def refusal(call: Callable[..., object], *arguments: object) -> str | None:
+    try:
+        call(*arguments)
+    except OSError as error:
+        return errno.errorcode[error.errno or 0]
+    return None
+
+
+def job(it: Teller, script: str) -> Any:
+    (spool := it.folder / "spool").mkdir(exist_ok=True)
+    words = [it.scene["program"], "run", it.url(), it.folder / "v", f"--spool={spool}"]
+    words += ["--config", it.config, "--", "sh", "-c", f"cd v; {script}"]
+    pipe = subprocess.PIPE
+    return subprocess.Popen(words, cwd=it.folder, stdin=pipe, stdout=pipe, stderr=pipe)
+
+
+def ending(it: Teller, script: str) -> int:
+    with job(it, script) as process:
+        it.note("run", script, *(said := process.communicate(timeout=90))[::-1])
+    if process.returncode == 1 and not it.is_quiet:
+        raise Dropped(said)
+    return int(process.returncode)
+
+
+@contextlib.contextmanager
+def mounted(it: Teller, name: str, *options: str) -> Iterator[Path]:
+    (folder := it.folder / name).mkdir()
+    with it.running("mount", it.url(), folder, *options) as process:
+        if not until(lambda: is_mounted(folder), 20, 0.05):
+            raise Dropped("nothing is mounted")
+        try:
+            yield folder
+        finally:
+            process.kill()
+            it.soon([511], "a killed mount is still there", lambda: is_mounted(folder), False)
+
+
+@story(505)
+def jobs_in_a_folder(it: Teller) -> None:
+    it.make("--feed").put("old", b"old")
+    it.put("spent", b"spent")
+    it.expect([505], "a job that fails", ending(it, "echo a > old; rm spent; exit 7"), 7)
+    killed = "sh -c 'exec > old; echo half; kill -9 $$'; true"
+    with job(it, killed) as process:
+        it.expect([505], "a job whose writer is killed succeeds", process.wait(90) == 0, False)
+    with job(it, "echo a > old; rm spent; echo written; read line") as process:
+        process.stdout.readline()
+        process.kill()
+    it.soon([511], "a killed job's mount is there", lambda: is_mounted(it.folder / "v"), False)
+    it.expect([511], "what is in its spool", [*(it.folder / "spool").iterdir()], [])
+    it.expect([505], "after those jobs", (it.get("old"), it.get("spent")), (b"old", b"spent"))
+    script = "rm spent; echo 1 > list; echo 2 > b; echo 3 > tmp; mv tmp a; echo 4 >> list"
+    it.expect([506], "a job that succeeds", ending(it, script), 0)
+    found = it.names(), it.get("list"), it.get("a")
+    it.expect([506], "what it has saved", found, (["a", "b", "list", "old"], b"1\n4\n", b"3\n"))
+
+
+@story(506, needs_quiet=True)
+def a_job_whose_save_fails(it: Teller) -> None:
+    script = "echo 1 > z; set -C; echo 2 > taken; set +C; echo 3 > a; echo written; read line"
+    with job(it.make(), script) as process:
+        process.stdout.readline()
+        it.put("taken", b"theirs")
+        process.communicate(b"\n", 90)
+    found = bool(process.returncode), it.names(), it.get("taken")
+    it.expect([506, 509], "it has stopped there", found, (True, ["taken", "z"], b"theirs"))
+
+
+@story(507, needs_quiet=True)
+def two_mounts(it: Teller) -> None:
+    it.make().put("film", first := os.urandom(6 << 20))
+    it.put("no//path", b"bytes")
+    with mounted(it, "one") as one, mounted(it, "two") as two:
+        with (one / "film").open("rb") as reader:
+            start = reader.read(10)
+            with (two / "film").open("wb") as writer:
+                writer.write(b"second")
+                writer.flush()
+                it.expect([507], "the old file stays until the close", it.get("film") == first)
+            it.expect([507], "a file that is closed", it.get("film"), b"second")
+            it.expect([508], "a new open", (one / "film").read_bytes(), b"second")
+            it.expect([508], "an open file keeps its version", start + reader.read() == first)
+        subprocess.run(["sh", "-c", "exec > film; echo half; kill -9 $$"], cwd=one, check=False)
+        it.expect([507], "after a writer was killed", it.get("film"), b"second")
+        calls: list[Any] = [
+            (os.symlink, "film", one / "link"),
+            (os.link, one / "film", one / "link"),
+        ]
+        found = [refusal(*call) for call in calls]
+        found.append(refusal(lambda: os.write(os.open(one / "film", os.O_RDWR), b"in place")))
+        it.expect([509], "links, and a change in place", found, ["EPERM"] * 3)
+        it.expect([509], "after those", it.get("film"), b"second")
+        it.expect([509], "a name that is no path", [*one.glob("no/*")], [])
+        locks = [os.open(at / "lock", os.O_CREAT | os.O_EXCL | os.O_WRONLY) for at in (one, two)]
+        for lock in locks:
+            os.write(lock, b"mine")
+        found = [refusal(os.close, lock) for lock in locks]
+        it.expect([507, 509], "two that make one file", found, [None, "EEXIST"])
+
+
+@story(510, needs_quiet=True)
+def stalled_files(it: Teller) -> None:
+    def memory_mib() -> int:
+        """Of the process that has the mount among its arguments."""
+        for process in Path("/proc").glob("[0-9]*"):
+            with contextlib.suppress(OSError):
+                if b"--memory" in (words := (process / "cmdline").read_bytes()):
+                    found = re.search(r"RssAnon:\s*(\d+)", (process / "status").read_text())
+                    sizes.extend([int(found[1]) >> 10] if found and bytes(at) in words else [])
+        return max(sizes)
+
+    sizes: list[int] = []
+    it.make().put("film", data := os.urandom(20 << 20))
+    with mounted(it, "one", "--memory=16MiB") as at, contextlib.ExitStack() as files:
+        before = memory_mib()
+        for _ in range(60):
+            files.enter_context((at / "film").open("rb")).read(2 << 20)
+        it.expect([510], "a read beside 60 stalled files", (at / "film").read_bytes() == data)
+        # Its threads and its allocator may take 32 MiB.
+        it.expect([510], f"they take {memory_mib() - before} MiB", sizes[-1] - before <= 16 + 32)
