@@ -48,7 +48,7 @@ def start(setup: Setup, *options: str) -> Iterator[Cluster]:
         started = nodes(setup.keelhaul, setup.folder)
         for node in started:
             servers.setdefault(node["role"], []).append(node["pid"])
-        version = run(setup.keelhaul, "--version").strip()
+        version = run(setup.keelhaul, "--version").splitlines()[0]
         keepers = [node for node in started if node["role"] == "keeper"]
         flags = ["--config", str(folder / "client.toml")]
         yield Cluster(version, servers, flags, collected=lambda: collected(keepers))

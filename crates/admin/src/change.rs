@@ -256,9 +256,9 @@ async fn await_leave_to_stop(client: &Client, topology: &Topology) -> anyhow::Re
         |it: &Report| if it.may_stop_a_domain { Vec::new() } else { it.problems.clone() };
     let report = await_nothing(client, obstacles).await?;
     ensure!(
-        report.protocol == keelhaul_mux::tls::NODE_PROTOCOL,
-        "the cluster runs a version of Keelhaul that cannot work together with this one, so its nodes \
-         cannot be restarted in turn. Stop every node, and then start them all on this version"
+        keelhaul_model::level::served().contains(&report.level),
+        "this program does not serve at the cluster's level, so nodes cannot be restarted on it in turn. \
+         docs/operate/runbooks.md says how to upgrade"
     );
     let known: HashMap<_, _> =
         report.nodes.iter().filter_map(|it| Some((&it.name, it.domain.as_deref()?))).collect();
@@ -277,7 +277,7 @@ async fn await_leave_to_stop(client: &Client, topology: &Topology) -> anyhow::Re
 ///
 /// A report that does not come in time is asked for again. The cluster is slowest to report just
 /// when it has most to do.
-async fn await_nothing(
+pub(crate) async fn await_nothing(
     client: &Client,
     obstacles: impl Fn(&Report) -> Vec<String>,
 ) -> anyhow::Result<Report> {

@@ -10,6 +10,7 @@ pub mod local;
 pub mod recovery;
 mod speech;
 mod timers;
+pub mod upgrade;
 pub mod watch;
 
 use std::borrow::Cow;

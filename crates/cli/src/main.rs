@@ -12,10 +12,12 @@ mod runtime;
 mod threads;
 
 use clap::Parser;
+use keelhaul_model::chunk::Program;
+use keelhaul_model::level::{self, Formats};
 
 /// Object storage for programs that share a few connections among many streams.
 #[derive(Parser)]
-#[command(version)]
+#[command(version = env!("CARGO_PKG_VERSION"), long_version = long_version())]
 struct Cli {
     // Lets these come before the command's name too. Commands that use them declare them again.
     #[arg(long, global = true, hide = true)]
@@ -26,7 +28,15 @@ struct Cli {
     command: commands::Command,
 }
 
+fn long_version() -> &'static str {
+    let (own, oldest) = (Program::own(), *level::served().start());
+    let (level, formats) = (own.level, Formats::at(own.level));
+    let also = if oldest < level { format!(", and serves at {oldest}") } else { String::new() };
+    format!("{own}\nlevel {level}{also}\nformats: {formats}").leak()
+}
+
 fn main() {
+    Program::set_commit(env!("KEELHAUL_COMMIT"));
     let command = Cli::parse().command;
     keelhaul_node::process::init_logging(command.log_level());
     keelhaul_node::process::raise_file_limit();

@@ -15,6 +15,7 @@ use keelhaul_model::{Error, ErrorKind, ShardId};
 use keelhaul_mux::{Credit, Dialer, Open};
 use keelhaul_node::Role;
 use keelhaul_node::document::{self, stream_error};
+use keelhaul_node::gateway::FINISH_UPGRADE;
 use prost::Message;
 use tokio::time::timeout;
 
@@ -118,6 +119,13 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         tracing::info!(by.tenant, by.subject, ?change, "asked to change the policy");
     }
     let mut is_committed = false;
+    if let Some(Change::FinishUpgrade(level)) = change {
+        let request = serde_json::json!({ FINISH_UPGRADE: level }).to_string();
+        ask_any_keeper(call, (request.as_bytes(), &[]), |_| true).await?;
+        is_committed = true;
+    }
+    // That one has been made, by a keeper.
+    let change = change.filter(|_| !is_committed);
     let memory = (&call.gateway.memory.admin, policy::WORKING_BYTES);
     let answer = body::send_report(call, memory, async {
         let (catalog, author) = (&call.gateway.catalog, &call.session.pass);
@@ -134,7 +142,7 @@ pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
         let past = clock::long_past(call.gateway);
         let policy =
             policy::change(catalog, (change.clone(), request.revision), author, past).await?;
-        is_committed = !matches!(change, None | Some(Change::PrepareResumption(_)));
+        is_committed |= !matches!(change, None | Some(Change::PrepareResumption(_)));
         if let Some(entry) = revocation {
             revoking::tell_every_gateway(call, entry).await?;
         }

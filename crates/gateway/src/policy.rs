@@ -184,7 +184,7 @@ fn apply(change: Change, map: &mut ClusterMap, past: u64) -> Result<(), Error> {
         {
             return Err(invalid("the keeper has yet to audit the restored catalog"));
         }
-        Change::PrepareResumption(_) => {}
+        Change::PrepareResumption(_) | Change::FinishUpgrade(_) => {}
         Change::ResumeCollection(_) => map.keeper.restored = None,
         Change::ForgetGateway(name) => map.former_gateways.retain(|it| it.name != name),
         Change::Maintain(maintenance) => announce(maintenance, map)?,

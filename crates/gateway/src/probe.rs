@@ -9,6 +9,7 @@ use keelhaul_catalog::Catalog;
 use keelhaul_chunks::StorageClient;
 use keelhaul_env::net::TcpStream;
 use keelhaul_model::Priority;
+use keelhaul_model::chunk::Program;
 use keelhaul_model::cluster::unreached::Member;
 use keelhaul_model::cluster::{ClusterMap, Shard, StorageNode, Unreached};
 use keelhaul_queue::RequestContext;
@@ -61,6 +62,7 @@ impl Prober {
                 storage_nodes,
                 members,
                 start_obstacle: keelhaul_node::next_start::obstacle(),
+                program: Some(Program::own()),
             });
             let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();
             sleep(REST_FOR_EACH * (map.shards.len() + members + map.storage_nodes.len()) as u32)

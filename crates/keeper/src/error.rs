@@ -3,6 +3,9 @@
 /// Why a keeper could not start, or a job could not finish.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// Some node is not ready for the next level.
+    #[error("the upgrade cannot be finished: {0}")]
+    Upgrade(String),
     /// Its credentials or addresses cannot be used.
     #[error(transparent)]
     Node(#[from] keelhaul_node::Error),

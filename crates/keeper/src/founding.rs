@@ -9,9 +9,9 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use keelhaul_catalog::Catalog;
-use keelhaul_model::Epoch;
 use keelhaul_model::chunk::{NodeStatus, Status};
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::{Epoch, level};
 use keelhaul_node::Node;
 use tokio::sync::watch;
 
@@ -88,6 +88,7 @@ async fn find_or_make(
         (ClusterMap::clone(first), Disks::of(&survey, first, config.dead_after.0));
     placement::regroup(&mut map, config.roster.copies, &disks);
     placement::choose_scheme(&mut map, config.erasure_coding, &disks, |_| NodeState::Fit);
+    map.raise_level(level::newest());
     Ok(catalog.create_map(map).await?)
 }
 

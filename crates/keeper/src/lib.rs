@@ -46,6 +46,7 @@ pub mod status;
 mod storage_admin;
 mod survey;
 mod timers;
+mod upgrade;
 mod usage_metrics;
 mod walk;
 mod witnesses;

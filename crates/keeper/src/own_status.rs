@@ -7,7 +7,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_model::cluster;
+use keelhaul_model::chunk::Program;
+use keelhaul_model::{cluster, level};
 use keelhaul_node::Role;
 use keelhaul_node::document::stream_error;
 use parking_lot::Mutex;
@@ -15,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Keeper;
-use crate::status::{Work, WorkKind};
+use crate::status::{ProgramReport, Work, WorkKind};
 use crate::timers::{REQUEST_TIMEOUT, ROUND, SETTLE};
 
 #[derive(Default, Deserialize, Serialize)]
@@ -26,6 +27,9 @@ pub(crate) struct OwnStatus {
     pub(crate) reaches: Option<usize>,
     #[serde(default)]
     pub(crate) work: Vec<Work>,
+    pub(crate) program: Option<ProgramReport>,
+    /// The [floor](level::floor) that it has been told of.
+    pub(crate) floor: u32,
 }
 
 impl OwnStatus {
@@ -46,7 +50,14 @@ impl OwnStatus {
         };
         let problem = problem.or_else(keelhaul_node::next_start::obstacle);
         let work = expected.map(|_| keeper.work.lock().clone()).unwrap_or_default();
-        Self { leads: expected.is_some(), problem, reaches: *keeper.reaches.lock(), work }
+        Self {
+            leads: expected.is_some(),
+            problem,
+            reaches: *keeper.reaches.lock(),
+            work,
+            program: Some(Program::own().into()),
+            floor: level::known().floor,
+        }
     }
 
     pub(crate) fn encode(&self) -> Bytes {

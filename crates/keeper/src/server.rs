@@ -1,5 +1,5 @@
 //! Serves operators, through gateways. A stream with no body asks for the health report, and one
-//! with a body brings a roster. Its head is then the latest revocation that the operator's token has outlived.
+//! with a body brings a roster, or ends an upgrade. Its head is then the latest revocation that the operator's token has outlived.
 //!
 //! A gateway that greets it as it would another gateway asks for renewals instead (O-79). The leading keeper
 //! may bring [work](crew).
@@ -14,14 +14,14 @@ use keelhaul_model::limits::MAX_ROSTER_BYTES;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::{Admitted, Code, Hello, Server, ServerStream, Service};
 use keelhaul_node::document::{self, stream_error};
-use keelhaul_node::gateway::HELLO;
+use keelhaul_node::gateway::{FINISH_UPGRADE, HELLO};
 use keelhaul_node::{Peer, Role, Shutdown};
 use prost::Message;
 use tokio::sync::Semaphore;
 
 use crate::jobs::crew;
 use crate::own_status::OwnStatus;
-use crate::{Keeper, Roster, report, roster};
+use crate::{Keeper, Roster, report, roster, upgrade};
 
 /// A report asks something of every node. Requests cannot share one, since each is owed a view
 /// that is no older than itself.
@@ -90,7 +90,9 @@ impl Reporter {
         match &document::receive(stream, MAX_ROSTER_BYTES).await?[..] {
             [] => self.send_report(stream).await,
             roster => self.apply(head, roster).await.map_err(|error| match error {
-                crate::Error::Roster(_) => Error::new(ErrorKind::Invalid, error.to_string()),
+                crate::Error::Roster(_) | crate::Error::Upgrade(_) => {
+                    Error::new(ErrorKind::Invalid, error.to_string())
+                }
                 _ => Error::new(ErrorKind::Unavailable, error.to_string()),
             }),
         }
@@ -108,11 +110,28 @@ impl Reporter {
     async fn apply(&self, revoked_in: &[u8], json: &[u8]) -> Result<(), crate::Error> {
         let bad = |error: serde_json::Error| crate::Error::Roster(error.to_string());
         let mut fields: serde_json::Map<_, _> = serde_json::from_slice(json).map_err(bad)?;
+        if let Some(level) = fields.remove(FINISH_UPGRADE) {
+            let level = serde_json::from_value(level).map_err(bad)?;
+            upgrade::check_all_serve(&self.keeper, level).await?;
+            let raise = |map: &mut _| {
+                upgrade::raise_floor(map, level);
+                Ok(())
+            };
+            return self.edit_unless_revoked(revoked_in, raise).await;
+        }
         let give_up = fields.remove(Roster::GIVE_UP).map(serde_json::from_value).transpose();
         let give_up: Vec<String> = give_up.map_err(bad)?.unwrap_or_default();
         let roster: Roster = serde_json::from_value(fields.into()).map_err(bad)?;
         self.keeper.catalog.refresh_map().await?;
         let apply = |map: &mut _| roster.apply(map).map(|()| roster::give_up(map, &give_up));
+        self.edit_unless_revoked(revoked_in, apply).await
+    }
+
+    async fn edit_unless_revoked(
+        &self,
+        revoked_in: &[u8],
+        apply: impl Fn(&mut ClusterMap) -> Result<(), crate::Error>,
+    ) -> Result<(), crate::Error> {
         let unless_revoked = |map: &mut ClusterMap| {
             if revoked_in != map.policy.revoked_in.to_be_bytes() {
                 return Err(keelhaul_catalog::Error::Conflict.into());

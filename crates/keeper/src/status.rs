@@ -2,6 +2,8 @@
 
 #![allow(missing_docs, reason = "fields whose names say it all have no comment")]
 
+use keelhaul_model::chunk::Program;
+use keelhaul_model::level::Formats;
 use keelhaul_model::{Epoch, ShardId};
 use keelhaul_node::Role;
 use serde::{Deserialize, Serialize};
@@ -58,8 +60,9 @@ pub struct Report {
     pub moving_groups: usize,
     pub map_epoch: Epoch,
     pub roster_revision: u64,
-    /// The number of the protocol between its nodes. Only nodes that have the same work together.
-    pub protocol: u32,
+    /// Says what its nodes send and store. A program serves at its own level and the one before.
+    pub level: u32,
+    pub upgrade: UpgradeReport,
     /// What remains to be done before the cluster is as that roster says, and evenly loaded.
     pub changes: Vec<String>,
     /// Why those changes cannot end without losing data, or without an operator.
@@ -72,6 +75,53 @@ pub struct Report {
     pub reported_by: String,
     pub shards: Vec<ShardReport>,
     pub nodes: Vec<NodeReport>,
+}
+
+/// What the nodes run, and how far an upgrade has got.
+#[derive(Clone, Debug, Default, Deserialize, Serialize)]
+pub struct UpgradeReport {
+    /// What is written at the cluster's level.
+    pub formats: Formats,
+    pub programs: Vec<ProgramCount>,
+    /// The level after the cluster's, if some node serves at it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_level: Option<u32>,
+    /// An operator has ordered that level, so there is no going back.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_finishing: bool,
+    /// What keeps the cluster from it.
+    pub obstacles: Vec<String>,
+}
+
+/// How many nodes run one program.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct ProgramCount {
+    #[serde(flatten)]
+    pub program: ProgramReport,
+    pub nodes: usize,
+}
+
+/// What a node runs.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize)]
+pub struct ProgramReport {
+    pub release: String,
+    pub commit: String,
+    /// The highest at which it serves.
+    pub level: u32,
+    #[serde(skip)]
+    pub(crate) floor: u32,
+}
+
+impl ProgramReport {
+    pub(crate) fn without_floor(&self) -> Self {
+        Self { floor: 0, ..self.clone() }
+    }
+}
+
+impl From<Program> for ProgramReport {
+    fn from(Program { release, commit, level, floor }: Program) -> Self {
+        Self { release, commit, level, floor }
+    }
 }
 
 /// The storage nodes' archive of the catalog, from which a recovery rebuilds shards.
@@ -194,6 +244,8 @@ pub enum WarningKind {
     WritesInDoubt,
     /// A separate S3 front or a mirror is down, or the keeper cannot reach its port for metrics.
     NoAnswer,
+    /// Some nodes run a program of a later level than the cluster's.
+    UpgradeUnfinished,
     /// A kind that a later version has added.
     #[serde(other)]
     Other,
@@ -251,6 +303,9 @@ pub struct NodeReport {
     pub leads: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub problem: Option<String>,
+    /// Of one that has answered.
+    #[serde(flatten)]
+    pub program: Option<ProgramReport>,
     #[serde(flatten)]
     pub disk: Option<Disk>,
 }

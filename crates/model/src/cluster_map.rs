@@ -24,6 +24,14 @@ impl StorageNode {
     pub const FULL: u32 = 1000;
 }
 
+impl Topology {
+    /// Puts `level` in force, unless a later one is.
+    pub fn raise_level(&mut self, level: u32) {
+        let levels = self.levels.get_or_insert_default();
+        (levels.level, levels.floor) = (levels.level.max(level), levels.floor.max(level));
+    }
+}
+
 impl From<Topology> for ClusterMap {
     fn from(topology: Topology) -> Self {
         Self { topology, ..Self::default() }

@@ -18,6 +18,7 @@ use crate::driver::Driver;
 use crate::local::LocalAddress;
 use crate::socket::Socket;
 use crate::state::{Shared, Signals};
+use crate::tls::Dialect;
 use crate::{ClientStream, Config, Error, Loss, Open, task};
 
 /// What the dialling side is charged for an open stream's state.
@@ -117,12 +118,14 @@ impl Dialer {
         }
         let connecting = Socket::connect(address, name.to_owned(), self.tls.clone());
         let (mut socket, protocol) = connecting.await.map(|it| (Box::new(it.0), it.1))?;
-        let unspoken = self.tls.alpn_protocols.first().filter(|own| **own != protocol);
+        let unspoken = self.tls.alpn_protocols.first();
+        let unspoken =
+            unspoken.filter(|own| **own != protocol && !Dialect::is_acceptable(&protocol));
         let hello = if unspoken.is_some() { Bytes::new() } else { hello };
         socket.write_one(Frame::connection(Content::Hello(hello))).await?;
         let reply = socket.read_one().await?.content;
         match unspoken {
-            Some(own) => Err(crate::foreign::loss(own, &reply)),
+            Some(own) => Err(crate::foreign::loss(own, &protocol, &reply)),
             None => Ok((Carrier::Socket(socket), reply)),
         }
     }

@@ -25,6 +25,7 @@ use crate::local::{self, Knock, LocalListener};
 use crate::socket::{CONNECTION_BYTES, Socket};
 use crate::state::{Arrival, Shared};
 use crate::task::{self, Task};
+use crate::tls::Dialect;
 use crate::{Call, Config, Incoming, Loss, Probe, ServerStream, accept};
 
 /// What a handshake is charged: rustls buffers up to 64 KiB of a peer's handshake messages.
@@ -271,7 +272,9 @@ impl Server {
 
         let mut is_line = false;
         let verdict = match socket.read_one().await.map(|frame| frame.content) {
-            Ok(Content::Hello(_)) if certificate.is_some() && protocol == ALPN => {
+            Ok(Content::Hello(_))
+                if certificate.is_some() && !Dialect::is_acceptable(&protocol) =>
+            {
                 Err(refusals.refuse(&self.tls.alpn_protocols[0], address))
             }
             Ok(Content::Hello(payload)) => {

@@ -55,6 +55,11 @@ pub struct Config {
     /// under a millisecond. See `journal/runs/sixteen-machines.md`.
     #[serde(default)]
     pub pace_bulk: bool,
+    /// Takes up a cluster that is two or more levels behind this program, which saves installing the releases
+    /// between. It is off because an older node that still runs could not read what this one writes, and
+    /// there is no going back. Turn it on only after every node has stopped. See `journal/cluster-levels.md`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub skip_levels: bool,
 }
 
 impl Config {

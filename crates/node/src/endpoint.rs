@@ -1,4 +1,4 @@
-//! The plain HTTP endpoint for monitoring: `/metrics`, `/healthz`, `/servez`, `/readyz` and `/startz`.
+//! The plain HTTP endpoint for monitoring: `/metrics`, `/healthz`, `/servez`, `/readyz`, `/startz` and `/version`.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use aws_lc_rs::constant_time::verify_slices_are_equal;
 use hyper::StatusCode;
 use hyper::header::{AUTHORIZATION, HeaderValue};
 use keelhaul_env::net::TcpListener;
-
+use keelhaul_model::chunk::Program;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
@@ -23,7 +23,7 @@ const CONNECTION_LIFETIME: Duration = Duration::from_secs(5);
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 const TEXT: &str = "text/plain; charset=utf-8";
 
-const PATHS: &str = "try /metrics, /healthz, /servez, /readyz or /startz\n";
+const PATHS: &str = "try /metrics, /healthz, /servez, /readyz, /startz or /version\n";
 
 type Refusal = (StatusCode, &'static str);
 const BAD_METRIC: Refusal = (StatusCode::INTERNAL_SERVER_ERROR, "bad metric\n");
@@ -67,6 +67,12 @@ pub(crate) async fn serve(listener: TcpListener, endpoint_state: Arc<EndpointSta
                     response(StatusCode::SERVICE_UNAVAILABLE, TEXT, signed("could not start"))
                 }
                 "/startz" => response(StatusCode::OK, TEXT, signed("could start")),
+                "/version" => {
+                    let Program { release, commit, level, .. } = Program::own();
+                    let text =
+                        serde_json::json!({ "release": release, "commit": commit, "level": level });
+                    response(StatusCode::OK, "application/json", format!("{text}\n"))
+                }
                 _ => response(StatusCode::NOT_FOUND, TEXT, PATHS),
             }
         }

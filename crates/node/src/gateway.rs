@@ -13,6 +13,9 @@ use crate::document::stream_error;
 /// It is no valid hello of a client's. The caller's certificate says which node it is.
 pub const HELLO: &[u8] = b"\0node";
 
+/// The one field, with a level, of what a gateway sends a keeper in place of a roster to end an upgrade.
+pub const FINISH_UPGRADE: &str = "finish_upgrade";
+
 /// Dials `gateway`, and gives its answer.
 pub async fn ask(dialer: &Dialer, gateway: &Gateway, operation: Operation) -> Result<Bytes, Error> {
     ask_node(dialer, (Role::Gateway, &gateway.name), &gateway.address, operation).await

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use keelhaul_model::chunk::Program;
 use keelhaul_mux::Budget;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
@@ -18,7 +19,7 @@ pub fn signature(name: &str, pid: u32) -> String {
     format!("{name}, process {pid}\n")
 }
 
-/// Serves `/metrics`, `/healthz`, `/servez`, `/readyz` and `/startz` until it is dropped.
+/// Serves `/metrics`, `/healthz`, `/servez`, `/readyz`, `/startz` and `/version` until it is dropped.
 pub struct Monitor {
     name: String,
     state: Arc<EndpointState>,
@@ -32,10 +33,16 @@ impl Monitor {
         address: Option<SocketAddr>,
         budget: &Budget,
     ) -> Result<Self, Error> {
-        let (role, version) = (role.to_string(), env!("CARGO_PKG_VERSION"));
-        let labels = [("role", role.as_str()), ("name", name), ("version", version)];
-        let info = Info::new(labels.map(|(label, value)| (label, value.to_owned())));
-        let signature = signature(name, std::process::id());
+        let Program { release, commit, level, .. } = Program::own();
+        let (role, name, level) = (role.to_string(), name.to_owned(), level.to_string());
+        let info = Info::new([
+            ("role", role),
+            ("name", name.clone()),
+            ("version", release),
+            ("commit", commit),
+            ("level", level),
+        ]);
+        let signature = signature(&name, std::process::id());
         let state = Arc::new(EndpointState { signature, ..EndpointState::default() });
         {
             let mut registry = state.registry.lock();
@@ -47,7 +54,7 @@ impl Monitor {
         }
         let serve = |it| AbortOnDropHandle::new(tokio::spawn(endpoint::serve(it, state.clone())));
         let endpoint = address.map(listen).transpose()?.map(serve);
-        Ok(Self { name: name.to_owned(), state, _endpoint: endpoint })
+        Ok(Self { name, state, _endpoint: endpoint })
     }
 
     /// Adds metrics. Their names get the prefix `keelhaul_`.

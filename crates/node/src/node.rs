@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_env::net::TcpListener;
+use keelhaul_model::chunk::Program;
+use keelhaul_model::level;
 use keelhaul_model::units::Size;
 use keelhaul_mux::{Budget, Dialer, tls};
 use prometheus_client::registry::Registry;
@@ -41,6 +43,9 @@ impl Node {
     /// Loads the node's credentials, makes its budget, and serves its monitoring endpoint until
     /// the last clone is dropped.
     pub async fn start(config: &Config, role: Role) -> Result<Self, Error> {
+        if config.skip_levels {
+            level::allow_skipping();
+        }
         let pem = Pem::load(config)?;
         let (trust, identity) = credentials(&pem, config, role)?;
         check_metrics_token(config)?;
@@ -64,7 +69,7 @@ impl Node {
         let budget = Budget::new(memory.max(Size::mib(1)).0);
         budget.set_pacing(config.pace_bulk);
         let _trimming = AbortOnDropHandle::new(tokio::spawn(keelhaul_mux::trim_free_pages()));
-        let version = env!("CARGO_PKG_VERSION");
+        let version = Program::own().to_string();
         let monitor = start_monitor(config, role, &budget).await?;
         monitor.show_names_for(config.metrics_token_file.clone().map(|file| file.0));
 

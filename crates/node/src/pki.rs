@@ -183,6 +183,7 @@ impl Authority {
             metrics_token_file: None,
             tls_records: Default::default(),
             pace_bulk: false,
+            skip_levels: false,
         })
     }
 }

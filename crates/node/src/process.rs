@@ -71,3 +71,14 @@ pub fn shutdown_on_signal() -> io::Result<Shutdown> {
     });
     Ok(shutdown)
 }
+
+/// Waits until this process has learnt of a level at which it cannot serve. It has refused what told it so,
+/// and can do nothing more.
+pub async fn until_misfit() -> keelhaul_model::level::Misfit {
+    loop {
+        match keelhaul_model::level::misfit() {
+            Some(misfit) => return misfit,
+            None => tokio::time::sleep(std::time::Duration::from_millis(500)).await,
+        }
+    }
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use keelhaul_model::ShardId;
+use keelhaul_model::level::{self, Formats};
 use keelhaul_model::units::{Rate, Size, Time};
 use keelhaul_node::{ConfigPath, machine};
 use serde::{Deserialize, Serialize};
@@ -14,8 +15,8 @@ use crate::member::{MemberId, Settings};
 /// Of the log's entries and state, and of what the store holds beside the catalog's records.
 ///
 /// A folder of an earlier format gets the new number when it is opened. Format 1 has no history, the
-/// programs of 2 and 4 cannot read the catalog's newer records, and 3 has no neighbours.
-const FORMAT: u32 = 5;
+/// programs of 2, 4 and 5 cannot read the catalog's newer records, and 3 has no neighbours.
+const FORMAT: u32 = Formats::at(level::OWN).shard;
 
 /// A shard of so many members can grow.
 pub(crate) const FOUNDERS: usize = 3;

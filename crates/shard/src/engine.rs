@@ -37,6 +37,12 @@ pub trait Engine: Send + Sync + 'static {
     /// Makes that durable.
     fn keep_tenure(&self, tenure: Tenure) -> io::Result<()>;
 
+    /// The [floor](keelhaul_model::level::floor) that the folder has recorded, or 0.
+    fn floor(&self) -> io::Result<u32>;
+
+    /// Raises it, durably.
+    fn keep_floor(&self, floor: u32) -> io::Result<()>;
+
     /// Makes a [copy](Database::receive_copy) the store that is opened from now on.
     fn adopt(&self, copy: &Self::Database) -> io::Result<()>;
 

@@ -19,6 +19,9 @@ pub enum Error {
     /// Its data folder was written by another member.
     #[error("the data folder belongs to {0}")]
     OtherOwner(String),
+    /// Its data folder is of a level at which this program does not serve.
+    #[error(transparent)]
+    Level(#[from] keelhaul_model::level::Misfit),
     /// Its data folder is that of some other program.
     #[error("the data folder is not a catalog member's: it holds {0}")]
     Foreign(String),

@@ -22,8 +22,8 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use keelhaul_catalog::evaluate::Effect;
-use keelhaul_model::Term;
 use keelhaul_model::note::HISTORY_KEY;
+use keelhaul_model::{Term, level};
 use keelhaul_node::{Node, Role, Shutdown, reload};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -44,6 +44,10 @@ use self::server::{CLOSED_POLL, Server, Threads, open_folder, start_threads};
 pub fn create(config: &Config) -> Result<RocksStore, Error> {
     config.check()?;
     let folder = open_folder(config)?;
+    if config.node.skip_levels {
+        level::allow_skipping();
+    }
+    level::learn_of_folder(folder.floor().map_err(DiskError::from)?)?;
     if !server::enter(&*folder, config.node.generation).map_err(DiskError::from)? {
         return Err(Error::NotEmpty);
     }

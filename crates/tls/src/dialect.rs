@@ -1,16 +1,13 @@
 //! What a peer says that it speaks, in its TLS hello (ALPN).
 //!
-//! A node names the number of the protocol between nodes, and its cluster's generation. It also
+//! A node names each [level] at which it serves, and its cluster's generation. It also
 //! offers what clients speak, so that two nodes which differ get far enough to say why they part.
 
 use std::sync::Arc;
 
+use keelhaul_model::level;
 use keelhaul_wire::ALPN;
 use rustls::{ClientConfig, ServerConfig};
-
-/// The number of the protocol between nodes. Raise it whenever a message or a record between them
-/// changes so that an older program would misread it, or take a missing field for a value.
-pub const NODE_PROTOCOL: u32 = 6;
 
 /// Who may talk to whom.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,15 +19,27 @@ pub enum Dialect {
 }
 
 impl Dialect {
-    /// As it is written in a hello.
-    pub fn name(self) -> Vec<u8> {
-        match self {
+    /// As it is written in a hello, for each level that this program serves at. The newest is first.
+    pub fn names(self) -> impl Iterator<Item = Vec<u8>> {
+        level::served().rev().map(move |level| match self {
             Self::Node(generation) => {
-                format!("keelhaul-node/{NODE_PROTOCOL}, generation {generation}")
+                format!("keelhaul-node/{level}, generation {generation}").into()
             }
-            Self::Recovery => format!("keelhaul-recover/{NODE_PROTOCOL}"),
-        }
-        .into()
+            Self::Recovery => format!("keelhaul-recover/{level}").into(),
+        })
+    }
+
+    /// The level in the first such name that `text` has. What clients speak has none.
+    pub fn level_in(text: &[u8]) -> Option<u32> {
+        let text = str::from_utf8(text).ok()?;
+        let (_, rest) =
+            text.split_once("keelhaul-node/").or(text.split_once("keelhaul-recover/"))?;
+        rest.split(|c: char| !c.is_ascii_digit()).next()?.parse().ok()
+    }
+
+    /// Whether two nodes that have agreed on `protocol` may work together.
+    pub fn is_acceptable(protocol: &[u8]) -> bool {
+        Self::level_in(protocol).is_some_and(|it| it >= level::floor())
     }
 
     /// Whether `refusal` is that of a node whose generation is later than its caller's, which it names first.
@@ -43,13 +52,13 @@ impl Dialect {
 
     /// The same settings for dialling, in this dialect alone.
     pub fn for_client(self, mut config: Arc<ClientConfig>) -> Arc<ClientConfig> {
-        Arc::make_mut(&mut config).alpn_protocols = vec![self.name(), ALPN.into()];
+        Arc::make_mut(&mut config).alpn_protocols = self.names().chain([ALPN.into()]).collect();
         config
     }
 
     /// The same settings for listening, with this dialect as the server's own, beside any others.
     pub fn for_server(self, mut config: Arc<ServerConfig>) -> Arc<ServerConfig> {
-        Arc::make_mut(&mut config).alpn_protocols.insert(0, self.name());
+        Arc::make_mut(&mut config).alpn_protocols.splice(..0, self.names());
         config
     }
 }

@@ -25,7 +25,7 @@ use rustls::version::TLS13;
 use rustls::{RootCertStore, ServerConfig};
 
 pub use self::bundle::{certificates, read_pem};
-pub use self::dialect::{Dialect, NODE_PROTOCOL};
+pub use self::dialect::Dialect;
 pub use self::handshake::{Negotiated, accept, connect};
 #[cfg(fuzzing)]
 pub use self::records::forged::fuzz as fuzz_records;

@@ -243,3 +243,12 @@ pub fn has_problem(status: &Value, words: &str) -> bool {
     status["healthy"] == false
         && problems.any(|it| it.as_str().is_some_and(|it| it.contains(words)))
 }
+
+/// The variable that has a debug build play the release of so many levels later.
+pub const REHEARSE: &str = "KEELHAUL_REHEARSE";
+
+/// The levels of the programs that a status shows, in order.
+pub fn levels_of_nodes(status: &serde_json::Value) -> Vec<u32> {
+    let programs = status["upgrade"]["programs"].as_array().into_iter().flatten();
+    programs.filter_map(|it| it["level"].as_u64()?.try_into().ok()).collect()
+}

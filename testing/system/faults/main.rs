@@ -11,6 +11,7 @@ mod serve;
 mod sick;
 mod sick_under_load;
 mod tools;
+mod upgrade;
 
 use std::time::Duration;
 

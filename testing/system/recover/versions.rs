@@ -48,17 +48,19 @@ async fn every_role_refuses_a_node_of_another_version_or_generation_and_says_why
         else {
             panic!("{name} has let an older node in");
         };
-        assert!(String::from_utf8_lossy(&payload).contains("only on one version of Keelhaul"));
+        assert!(String::from_utf8_lossy(&payload).contains("serve at the cluster's level"));
         assert!(
-            fs::read_to_string(cluster.node(name).log).unwrap().contains("only on one version")
+            fs::read_to_string(cluster.node(name).log)
+                .unwrap()
+                .contains("serve at the cluster's level")
         );
-        for other in [&later[..], &Dialect::Node(7).name()] {
+        for other in [&later[..], &Dialect::Node(7).names().next().unwrap()] {
             let said =
                 dial(&cluster, caller, &[other, clients], name).await.unwrap_err().to_string();
-            assert!(said.contains("it speaks only keelhaul-node/6, generation 0"), "{said}");
+            assert!(said.contains("it speaks keelhaul-node/7, generation 0"), "{said}");
         }
     }
-    let recovery = [&Dialect::Recovery.name()[..], clients];
+    let recovery = [&Dialect::Recovery.names().next().unwrap()[..], clients];
     assert!(dial(&cluster, "keeper-0", &recovery, "storage-0").await.is_ok());
     for (caller, name) in [("gateway-0", "storage-0"), ("storage-0", "catalog-0-0")] {
         assert!(

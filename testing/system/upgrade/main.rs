@@ -4,6 +4,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod levels;
 mod told;
 
 use std::fs;

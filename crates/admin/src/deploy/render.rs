@@ -129,6 +129,7 @@ fn defaults(
         threads: thread_share(topology, node),
         tls_records: Default::default(),
         pace_bulk: false,
+        skip_levels: false,
     };
     let mut fields = vec![("node", Value::try_from(common)?)];
     if node.role != Role::Catalog {

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use keelhaul_model::cluster::{ClusterMap, RangeMove};
-use keelhaul_model::{Epoch, ShardId};
+use keelhaul_model::{Epoch, ShardId, level};
 use parking_lot::RwLock;
 use tokio::sync::{Mutex, Semaphore, watch};
 use tokio::time::Instant;
@@ -227,6 +227,8 @@ impl Maps {
 
     /// Takes `map` if it is newer than the latest, or if that is still the `lost` one.
     fn adopt(&self, map: &Arc<ClusterMap>, lost: Option<&Arc<ClusterMap>>) -> Result<()> {
+        level::learn(map.levels.unwrap_or_default())
+            .map_err(|it| Error::Invalid(it.to_string()))?;
         let routes = self.plan(map)?;
         self.latest.send_if_modified(|latest| {
             let newer =

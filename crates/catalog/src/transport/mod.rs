@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use keelhaul_model::chunk::Program;
 use keelhaul_model::cluster::Shard;
 use keelhaul_model::note::{Order, Standing};
 use keelhaul_queue::{Client, RequestContext, Tenant};
@@ -126,6 +127,8 @@ pub struct MemberStatus {
     pub wall_ms: u64,
     /// The same for all processes under one running kernel. It is empty if that is not known.
     pub boot_id: String,
+    /// What it runs, if it has answered.
+    pub program: Option<Program>,
 }
 
 /// What a healthy member does.

@@ -187,7 +187,7 @@ impl<S: Service> Service for Recoverable<S> {
     type Session = Caller<S::Session>;
 
     fn admit(&self, hello: &Hello) -> Result<Admitted<Self::Session>, (Code, Bytes)> {
-        if hello.protocol != Dialect::Recovery.name() {
+        if Dialect::Recovery.names().all(|it| it != hello.protocol) {
             let retired =
                 (Code::DRAINING, Bytes::from("it has been retired by `keelhaul recover`"));
             let Admitted { tenant, session, welcome } =

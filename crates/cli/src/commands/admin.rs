@@ -51,14 +51,28 @@ enum Command {
         #[arg(long, value_name = "NAME")]
         from: Option<String>,
     },
+    /// Take the cluster to the level of a new release
+    #[command(subcommand)]
+    Upgrade(Upgrade),
     #[command(flatten)]
     Other(policy::Command),
+}
+
+#[derive(clap::Subcommand)]
+enum Upgrade {
+    /// Begin to use the new level, once every node runs the new release. After this there is no going
+    /// back. It is safe to interrupt, and to repeat
+    Finish,
 }
 
 pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let client = args.cluster.connect_as_operator()?;
     match args.command {
         Command::Status { json } => status(&client, json).await,
+        Command::Upgrade(Upgrade::Finish) => {
+            let level = keelhaul_admin::upgrade::finish(&client).await?;
+            Ok(output::line(format!("the cluster is at level {level}"))?)
+        }
         Command::Other(command) => {
             policy::run(&client, &args.cluster.config()?.token, command).await
         }

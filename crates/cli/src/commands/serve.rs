@@ -33,6 +33,8 @@ pub(crate) struct Args {
 }
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
+    // No other process has a part in this cluster.
+    keelhaul_model::level::allow_skipping();
     let shape = Shape::SingleProcess { listen: args.listen };
     let cluster = Cluster::prepare(&args.dir, &shape, &args.set)?;
     let data_dir = cluster.claim()?;

@@ -8,7 +8,7 @@ use keelhaul_catalog::transport::Remote;
 use keelhaul_catalog::{Catalog, Options};
 use keelhaul_model::address;
 use keelhaul_node::config::{self, Override};
-use keelhaul_node::process::shutdown_on_signal;
+use keelhaul_node::process::{shutdown_on_signal, until_misfit};
 use keelhaul_node::token::Verifier;
 use keelhaul_node::{CatalogConfig, Config, Node, Role, Shutdown, machine, next_start, reload};
 
@@ -224,5 +224,11 @@ fn run(
     serve: impl AsyncFnOnce(Shutdown) -> anyhow::Result<()>,
 ) -> anyhow::Result<()> {
     keelhaul_env::scheduling::go_first();
-    runtime::block_on(threads, async { serve(shutdown_on_signal()?).await })
+    runtime::block_on(threads, async {
+        let shutdown = shutdown_on_signal()?;
+        tokio::select! {
+            result = serve(shutdown) => result,
+            misfit = until_misfit() => Err(misfit.into()),
+        }
+    })
 }

@@ -30,7 +30,7 @@ impl Job for Verdict {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         // A report asks every node, so in a large cluster it is made more seldom.
         let began = Instant::now();
-        let is_healthy = report::is_healthy(keeper).await;
+        let is_healthy = report::glance(keeper).await.healthy;
         keeper.metrics.healthy.set(is_healthy.into());
         Ok(VERDICT_EVERY.max(4 * began.elapsed()))
     }

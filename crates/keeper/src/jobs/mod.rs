@@ -10,6 +10,7 @@ mod expiry;
 mod grace;
 mod group_repair;
 mod health;
+mod level;
 mod mirrors;
 mod multipart;
 mod old_records;
@@ -59,6 +60,7 @@ pub(crate) async fn run_all(keeper: &Arc<Keeper>) {
         run(keeper, reshard::Reshard::new()),
         run(keeper, collect::Collect),
         run(keeper, grace::AnnounceGrace),
+        run(keeper, level::RaiseLevel),
         run(keeper, old_records::Expire),
         run(keeper, multipart::Multiparts),
         run(keeper, old_records::Purge),

@@ -24,13 +24,17 @@ pub(super) async fn ask_all(map: &ClusterMap) -> (Vec<NodeReport>, Vec<Warning>)
 }
 
 async fn ask(ClientNode { name, address, is_mirror }: &ClientNode) -> NodeReport {
-    let answer =
-        timeout(2 * ROUND, http::probe(address, "/startz")).await.ok().and_then(Result::ok);
+    let get = async |path| timeout(2 * ROUND, http::probe(address, path)).await.ok()?.ok();
+    let (answer, version) = tokio::join!(get("/startz"), get("/version"));
     // Another program may have its port.
     let answer = answer.filter(|(_, body)| body.contains(&format!("\n{name}, ")));
     let role = if *is_mirror { Role::Mirror } else { Role::S3 };
     NodeReport {
         up: answer.is_some(),
+        program: answer
+            .as_ref()
+            .and(version)
+            .and_then(|(_, body)| serde_json::from_str(&body).ok()),
         problem: answer.filter(|(could_start, _)| !could_start).map(|_| COULD_NOT_START.to_owned()),
         ..NodeReport::new(name, role, address, None)
     }

@@ -112,6 +112,7 @@ mod tests {
                 flaw: None,
                 wall_ms: 0,
                 boot_id: boot.into(),
+                program: None,
             };
             let members = hosts.chars().zip(boots.chars()).map(member);
             let members = Vec::from_iter(shards.map(ShardId).into_iter().zip(members));

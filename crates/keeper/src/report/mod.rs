@@ -14,6 +14,7 @@ mod obstacles;
 pub(crate) mod short;
 mod standing;
 mod storage_links;
+mod upgrade;
 mod usage;
 mod warnings;
 
@@ -31,7 +32,9 @@ use tokio::time::{Instant, sleep, timeout};
 use self::standing::Standings;
 use crate::domains::Domains;
 use crate::own_status::OwnStatus;
-use crate::status::{Disk, LostObject, MirrorReport, NodeReport, Report, ShardReport, Work};
+use crate::status::{
+    Disk, LostObject, MirrorReport, NodeReport, ProgramReport, Report, ShardReport, Work,
+};
 use crate::survey::Survey;
 use crate::timers::ROUND;
 use crate::{Keeper, gateways, mirrors, quorums, roster};
@@ -68,9 +71,9 @@ pub(crate) async fn make(keeper: &Keeper) -> Report {
     }
 }
 
-/// The verdict of a report that waits for no audit.
-pub(crate) async fn is_healthy(keeper: &Keeper) -> bool {
-    make_now(keeper).await.0.healthy
+/// A report that waits for no audit.
+pub(crate) async fn glance(keeper: &Keeper) -> Report {
+    make_now(keeper).await.0
 }
 
 /// Gives the report, and those of its problems which say that an audit or a snapshot has yet to end.
@@ -118,7 +121,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Vec<String>) {
     // A snapshot that is awaited forbids the replacement of a disk, though not a stop.
     problems.extend(harmless.into_iter().chain(archive.awaited.clone()));
     let awaited = archive.awaited.iter().cloned().chain(awaited_audit(&survey)).collect();
-    let report = Report {
+    let mut report = Report {
         healthy: problems.is_empty(),
         may_stop_a_domain,
         rebuilt_nodes: rebuilt,
@@ -143,6 +146,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Vec<String>) {
         nodes,
         ..of_map(&map)
     };
+    upgrade::add_to(&mut report, &map);
     (report, awaited)
 }
 
@@ -164,7 +168,6 @@ fn of_map(map: &ClusterMap) -> Report {
         moving_groups: map.groups.iter().filter(|group| !group.leavers.is_empty()).count(),
         map_epoch: map.epoch,
         roster_revision: map.roster_revision,
-        protocol: keelhaul_mux::tls::NODE_PROTOCOL,
         left_out: map.keeper.left_out.clone(),
         ..Report::default()
     }
@@ -338,6 +341,7 @@ impl NodeReport {
             state: None,
             leads: false,
             problem,
+            program: None,
             disk: None,
         }
     }
@@ -373,6 +377,7 @@ fn gateway_report(
         problem: (!names.is_empty())
             .then(|| format!("it cannot reach {names}"))
             .or(unreached.start_obstacle),
+        program: unreached.program.map(Into::into),
         ..report
     }
 }
@@ -383,8 +388,9 @@ async fn probe_keepers(keeper: &Keeper, map: &ClusterMap) -> (Vec<NodeReport>, V
         let report =
             |why_down| NodeReport::new(&other.name, Role::Keeper, &other.address, why_down);
         match OwnStatus::ask(keeper, other).await {
-            Ok(OwnStatus { leads, problem, work, .. }) => {
-                (NodeReport { leads, problem, ..report(None) }, work)
+            Ok(OwnStatus { leads, problem, work, program, floor, .. }) => {
+                let program = program.map(|it| ProgramReport { floor, ..it });
+                (NodeReport { leads, problem, program, ..report(None) }, work)
             }
             Err(why_down) => (report(Some(why_down)), Vec::new()),
         }
@@ -415,7 +421,7 @@ fn shard_reports(members: &[(ShardId, MemberStatus)]) -> Vec<ShardReport> {
 }
 
 fn member_report(
-    (shard, MemberStatus { address, state, .. }): (ShardId, MemberStatus),
+    (shard, MemberStatus { address, state, program, .. }): (ShardId, MemberStatus),
 ) -> NodeReport {
     let role = state.as_ref().ok().map(|role| match role {
         transport::Role::Leader => "leader",
@@ -424,6 +430,7 @@ fn member_report(
     let name = member_name(shard, &address);
     NodeReport {
         state: role.map(str::to_owned),
+        program: program.map(Into::into),
         ..NodeReport::new(&name, Role::Catalog, &address, state.err())
     }
 }
@@ -460,5 +467,10 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
         scrubbed_ms: Some(status.scrubbed_ms).filter(|it| *it > 0),
     };
     let problem = problem.map(str::to_owned).or_else(|| status.start_obstacle.clone());
-    NodeReport { problem, disk: Some(disk), ..report }
+    NodeReport {
+        problem,
+        program: status.program.clone().map(Into::into),
+        disk: Some(disk),
+        ..report
+    }
 }

@@ -18,36 +18,56 @@ pub mod usage;
 pub mod write_key;
 
 use bytes::Bytes;
+use keelhaul_model::checksum::crc32c;
+use keelhaul_model::level::{self, Formats};
 use prost::Message;
 
 use crate::{Error, Result};
 
-/// Raise it for a change that an older program could not safely ignore.
+/// The highest that this program reads.
 ///
 /// A record of an earlier format means what it did, and is left as it is. But the rules of format 1 would
 /// change names without counting or indexing them, and knew of no kept versions. Those of format 2 would
 /// ignore a write's retention, and an upload's retention and condition. Those of format 3 would overlook
 /// some of a name's live uploads. Those of format 4 would drop a version's other id and its predecessor's date, and
-/// leave a deleted bucket's places behind.
-const FORMAT: u8 = 5;
+/// leave a deleted bucket's places behind. Those of format 5 would misread the code 5+4.
+fn newest() -> u8 {
+    Formats::at(level::newest()).catalog
+}
 
+/// Whether `format` is that of a later level which a debug build plays. It ends in a checksum.
+const fn is_rehearsed(format: u8) -> bool {
+    cfg!(debug_assertions) && format > Formats::at(level::OWN).catalog
+}
+
+/// In the format of the level in force.
 pub fn encode(message: &impl Message) -> Bytes {
+    let format = Formats::at(level::in_force()).catalog;
     let mut bytes = Vec::with_capacity(1 + message.encoded_len());
-    bytes.push(FORMAT);
+    bytes.push(format);
     message.encode_raw(&mut bytes);
+    if is_rehearsed(format) {
+        bytes.extend(crc32c(&bytes).to_be_bytes());
+    }
     bytes.into()
 }
 
 /// Fields of the type `Bytes` share the memory of `bytes`.
 pub fn decode<T: Message + Default>(bytes: &Bytes) -> Result<T> {
-    match bytes.first() {
-        Some(1..=FORMAT) => {
-            T::decode(bytes.slice(1..)).map_err(|it| Error::Corrupt(it.to_string()))
-        }
-        Some(&format) if format > FORMAT => {
+    T::decode(bytes.slice_ref(payload(bytes)?)).map_err(|it| Error::Corrupt(it.to_string()))
+}
+
+fn payload(bytes: &[u8]) -> Result<&[u8]> {
+    match bytes {
+        [] | [0, ..] => Err(Error::Corrupt("it has no format".into())),
+        [format, ..] if *format > newest() => {
             Err(Error::Corrupt(format!("it has format {format}, which is newer than this program")))
         }
-        _ => Err(Error::Corrupt("it has no format".into())),
+        [format, ..] if is_rehearsed(*format) => match bytes.split_last_chunk() {
+            Some((all @ [_, rest @ ..], sum)) if *sum == crc32c(all).to_be_bytes() => Ok(rest),
+            _ => Err(Error::Corrupt("it fails its checksum".into())),
+        },
+        [_, rest @ ..] => Ok(rest),
     }
 }
 
@@ -58,8 +78,8 @@ pub fn decode_value<T: Message + Default>(value: &Option<Bytes>) -> Result<Optio
 
 /// Whether two values are one record. That of an older format is encoded again with the present one.
 pub(crate) fn is_same(a: Option<&[u8]>, b: Option<&[u8]>) -> bool {
-    match (a, b) {
-        (Some([1..=FORMAT, a @ ..]), Some([1..=FORMAT, b @ ..])) => a == b,
+    match (a.map(payload), b.map(payload)) {
+        (Some(Ok(a)), Some(Ok(b))) => a == b,
         _ => a == b,
     }
 }
@@ -72,8 +92,8 @@ mod tests {
     #[test]
     fn a_record_of_a_newer_format_is_refused() {
         let mut stored = encode(&Counter { value: 7 }).to_vec();
-        stored[0] = FORMAT + 1;
+        stored[0] = newest() + 1;
         let error = decode::<Counter>(&stored.into()).unwrap_err().to_string();
-        assert!(error.contains("format 6, which is newer"), "{error}");
+        assert!(error.contains("format 7, which is newer"), "{error}");
     }
 }

@@ -36,6 +36,7 @@ const MARKS: &str = "marks";
 const KEPT: &str = "kept";
 const GENERATION: &str = "generation";
 const RETIRED: &str = "retired";
+const LEVEL: &str = "level";
 /// An operator creates this file to end a wait that could otherwise last for ever.
 pub(crate) const OVERRIDE: &str = "proceed-without-proof";
 
@@ -80,7 +81,8 @@ impl Folder {
         if !numbered("log")?.is_empty() {
             return Ok(None);
         }
-        let own = [numbered("store")?, numbered(GENERATION)?, numbered(RETIRED)?].concat();
+        let own = [numbered("store")?, numbered(GENERATION)?, numbered(RETIRED)?, numbered(LEVEL)?]
+            .concat();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
             let name = entry.file_name().to_string_lossy().into_owned();
@@ -286,6 +288,16 @@ impl Engine for Folder {
     fn keep_tenure(&self, Tenure { generation, has_ended }: Tenure) -> io::Result<()> {
         let kind = if has_ended { RETIRED } else { GENERATION };
         File::create(self.path.join(format!("{kind}-{generation}")))?.sync_all()?;
+        sync(&self.path)
+    }
+
+    fn floor(&self) -> io::Result<u32> {
+        let last = numbered(&self.path, LEVEL)?.pop();
+        Ok(last.map_or(0, |(level, _)| level.try_into().unwrap_or(u32::MAX)))
+    }
+
+    fn keep_floor(&self, floor: u32) -> io::Result<()> {
+        File::create(self.path.join(format!("{LEVEL}-{floor}")))?.sync_all()?;
         sync(&self.path)
     }
 

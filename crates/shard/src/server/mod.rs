@@ -35,6 +35,7 @@ use std::time::{Duration, Instant};
 use keelhaul_catalog::transport::recovery::Recoverable;
 use keelhaul_catalog::transport::remote::protocol;
 use keelhaul_env::runtime::start_thread;
+use keelhaul_model::level;
 use keelhaul_mux::task;
 use keelhaul_node::{LinkThreads, Node, Shutdown};
 use tokio::runtime::Handle;
@@ -154,6 +155,8 @@ impl Server {
             Some(folder) => folder.clone(),
             None => folder.insert(open(&self.config)?).clone(),
         };
+        let opened = folder.clone();
+        level::learn_of_folder(blocking(move || Ok(opened.floor()?)).await?)?;
         let (server, opened) = (self.clone(), folder.clone());
         let open = move || {
             let may_serve = enter(&*opened, server.config.node.generation)?;
@@ -273,11 +276,11 @@ mod tests {
 
     #[test]
     fn a_data_folder_of_the_earlier_format_opens_and_gets_the_new_number() {
-        for earlier in ["format 1", "format 2", "format 3", "format 4"] {
+        for earlier in ["format 1", "format 2", "format 3", "format 4", "format 5"] {
             let folder = tempfile::tempdir().unwrap();
             let config = alone(folder.path());
             let log = || DiskLog::open(&open_folder(&config).unwrap()).unwrap();
-            log().claim(&config.identity().replace("format 5", earlier), true).unwrap();
+            log().claim(&config.identity().replace("format 6", earlier), true).unwrap();
             open(&config).unwrap();
             assert_eq!(log().owner(), Some(config.identity()));
         }
@@ -287,8 +290,8 @@ mod tests {
     fn a_data_folder_of_a_newer_format_is_refused() {
         let folder = tempfile::tempdir().unwrap();
         let config = alone(folder.path());
-        let newer = config.identity().replace("format 5", "format 6");
+        let newer = config.identity().replace("format 6", "format 7");
         DiskLog::open(&open_folder(&config).unwrap()).unwrap().claim(&newer, true).unwrap();
-        assert!(open(&config).unwrap_err().to_string().contains("format 6"));
+        assert!(open(&config).unwrap_err().to_string().contains("format 7"));
     }
 }

@@ -13,6 +13,8 @@ use keelhaul_catalog::transport::remote::protocol::{
     self, Found, Gauge, Operation, Proof, Query, Read, Request, Response,
 };
 use keelhaul_model::Term;
+use keelhaul_model::chunk::Program;
+use keelhaul_model::level;
 use keelhaul_model::note::{HISTORY_KEY, Mark, Order};
 use keelhaul_mux::{Admitted, Charge, Code, Hello, ServerStream, Service};
 use keelhaul_node::{LinkThreads, Peer, Role};
@@ -133,14 +135,23 @@ impl<E: Engine> Service for Run<E> {
 
 impl<E: Engine> Run<E> {
     async fn respond(&self, request: Request, session: &Session) -> Response {
+        let told = request
+            .levels
+            .filter(|_| matches!(session.caller, Caller::Writer(_) | Caller::Member(..)));
         let result = match (&request.operation, &session.caller) {
+            _ if let Some(Err(misfit)) = told.map(level::learn) => {
+                Err(Fault::Unavailable(misfit.to_string()))
+            }
             (None, _) => {
                 if let Some(term) = request.until_led_in.map(Term) {
                     let longest =
                         Duration::from_millis(request.time_left_ms.into()).min(RETRY_AFTER);
                     _ = Box::pin(tokio::time::timeout(longest, self.until_led_in(term))).await;
                 }
-                Ok(self.response(&self.status.read()))
+                let mut response = self.response(&self.status.read());
+                let floor = self.kept_floor.load(std::sync::atomic::Ordering::SeqCst);
+                response.status.program = told.map(|_| Program { floor, ..Program::own() }.into());
+                Ok(response)
             }
             (Some(Operation::Reach(list)), Caller::Member(..)) => {
                 let answers = self.reach(list).await;
@@ -217,6 +228,7 @@ impl<E: Engine> Run<E> {
             wall_ms: keelhaul_model::now_ms(),
             boot_id: keelhaul_node::machine::boot_id().into(),
             start_obstacle: keelhaul_node::next_start::obstacle(),
+            program: None,
         };
         Response { status, ..Response::default() }
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU32;
 
 use bytes::Bytes;
 use keelhaul_catalog::transport::Fault;
@@ -105,6 +106,8 @@ pub(super) struct Run<E: Engine> {
     pub(super) subscribers: Subscribers,
     /// The run is ending because its log is damaged, and its store can stand in for that.
     pub(super) needs_new_log: AtomicBool,
+    /// The floor of levels that this run has made durable in its folder.
+    pub(super) kept_floor: AtomicU32,
 }
 
 /// Who is at the other end of a connection, by its certificate.
@@ -153,6 +156,7 @@ impl<E: Engine> Run<E> {
             reads: Reads::default(),
             docket: Docket::default(),
             heat: Heat::default(),
+            kept_floor: 0.into(),
             needs_new_log: AtomicBool::default(),
         }))
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
+use keelhaul_model::level;
 use tokio::time::sleep;
 
 use super::{Event, Run, blocking};
@@ -37,13 +38,27 @@ const SCRUB_REST: u32 = 99;
 const LONGEST_SCRUB_REST: Duration = Duration::from_secs(15);
 
 impl<E: Engine> Run<E> {
+    /// A full disk must still serve, so a failure only keeps an upgrade from being finished.
+    fn record_floor(&self) {
+        let floor = level::known().floor;
+        if floor > self.kept_floor.load(Ordering::SeqCst) {
+            match self.folder.keep_floor(floor) {
+                Ok(()) => self.kept_floor.store(floor, Ordering::SeqCst),
+                Err(error) => tracing::debug!(%error, "cannot record the cluster's level"),
+            }
+        }
+    }
+
     /// Tells the driver how the disk stands, frees the log's old files, and looks for an override.
     pub(super) async fn measure_disk(self: Arc<Self>) {
         let (mut complained, began) = (None, Instant::now());
         loop {
             let (run, waiting) = (self.clone(), self.status.read().waiting);
             let round = async {
-                let look = move || Ok((run.measure(waiting)?, run.folder.take_override()));
+                let look = move || {
+                    run.record_floor();
+                    Ok((run.measure(waiting)?, run.folder.take_override()))
+                };
                 let (usage, is_overridden) = blocking(look).await?;
                 self.tell(Event::Measured(usage)).await;
                 if waiting.is_some() && is_overridden {

@@ -24,6 +24,9 @@ pub enum OpenError {
     /// It was written by another version of Keelhaul.
     #[error("it has format {0}, which this program does not read")]
     OtherFormat(u32),
+    /// It is of a level at which this program does not serve.
+    #[error(transparent)]
+    Level(#[from] keelhaul_model::level::Misfit),
     /// It holds chunks, but nothing says whose they are.
     #[error("its superblock is missing or damaged; empty the folder to start as a new disk")]
     BadSuperblock,

@@ -15,6 +15,7 @@ use bytes::{Buf, BufMut};
 use keelhaul_catalog::transport::recovery::Tenure;
 use keelhaul_model::checksum::crc32c;
 use keelhaul_model::chunk::{Damage, LastMoves};
+use keelhaul_model::level::{self, Formats};
 use keelhaul_model::now_ms;
 use keelhaul_model::{Epoch, GroupId};
 use prost::Message;
@@ -28,9 +29,8 @@ pub(crate) const NAME: &str = "superblock";
 const NEXT_NAME: &str = "superblock.next";
 const MAGIC: &[u8] = b"KEELHAUL";
 pub(super) const PAGE_BYTES: usize = 4096;
-/// Raise it for a change that an older program could not safely ignore.
-pub(super) const FORMAT: u32 = 7;
-/// Format 6 has successions and no archive, 5 neither, 4 has its notes once in each file, 3 has no summaries, and 2 no notes either.
+pub(super) const FORMAT: u32 = Formats::at(level::OWN).storage;
+/// Format 7 has no level and no pieces of 5+4, 6 has successions and no archive, 5 neither, 4 has its notes once in each file, 3 has no summaries, and 2 no notes either.
 /// Such a folder gets the new number when it is opened.
 const EARLIEST_FORMAT: u32 = 2;
 
@@ -70,6 +70,9 @@ pub(super) struct Superblock {
     pub(super) formatted_ms: u64,
     #[prost(message, optional, tag = "20")]
     pub(super) tenure: Option<Tenure>,
+    /// The cluster's [floor](level::floor), or 0 until the node has read a map that has one.
+    #[prost(uint32, tag = "30")]
+    pub(super) floor: u32,
 }
 
 /// The first entry that the scrubber's pass has not checked, and the segment at which that pass ends.
@@ -130,6 +133,7 @@ impl Superblock {
         if found.node_name != node_name {
             return Err(OpenError::OtherNode(found.node_name));
         }
+        level::learn_of_folder(found.floor)?;
         if found.formatted_ms == 0 {
             found.formatted_ms = now_ms();
         }

@@ -7,8 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_coding::chunk_salt;
+use keelhaul_model::chunk::Program;
 use keelhaul_model::chunk::{Chunk, GroupDigest, Health, Holding, InventoryPage, NodeStatus};
 use keelhaul_model::column::Column;
+use keelhaul_model::level;
 use keelhaul_model::{ColumnId, Epoch, GroupId};
 use parking_lot::MutexGuard;
 
@@ -62,10 +64,12 @@ impl Upkeep<'_> {
         } else {
             Health::Good
         };
-        let Superblock { has_served, watermarks, last_moves, .. } = core.superblock.lock().clone();
+        let Superblock { has_served, watermarks, last_moves, floor, .. } =
+            core.superblock.lock().clone();
         NodeStatus {
             disk_id: core.disk_id,
             has_served,
+            program: Some(Program { floor, ..Program::own() }),
             watermarks,
             last_moves,
             marks: core.notes.marks_of_format_2.clone(),
@@ -180,10 +184,15 @@ impl Upkeep<'_> {
 
     /// Durably records that this disk has served under a cluster map.
     pub(crate) async fn mark_served(self) -> Result<(), Error> {
-        if self.0.core.superblock.lock().has_served {
+        let floor = level::known().floor;
+        let is_recorded = |it: &Superblock| it.has_served && it.floor >= floor;
+        if is_recorded(&self.0.core.superblock.lock()) {
             return Ok(());
         }
-        self.0.blocking(|core| core.edit_superblock(|next| next.has_served = true)).await
+        let mark = move |next: &mut Superblock| {
+            (next.has_served, next.floor) = (true, floor.max(next.floor))
+        };
+        self.0.blocking(move |core| core.edit_superblock(mark)).await
     }
 
     /// Raises a group's minimum epoch and deletes its chunks, for as long as `epoch` is its latest.

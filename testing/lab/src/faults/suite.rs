@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::PathBuf;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 use std::time::{Duration, Instant, SystemTime};
 use std::{fmt, thread};
 
@@ -182,14 +182,19 @@ impl<'a> Suite<'a> {
     /// Grows, shrinks or restarts the cluster under load, by `keelhaul cluster VERB DIR REST...`.
     /// Keepers may die meanwhile at their crash points, and are started again.
     pub fn change(&mut self, words: &[&str]) {
-        self.keep_loaded_for(Duration::from_secs(3));
-        self.note(format!("cluster {}", words.join(" ")));
-        let (lab, began) = (self.lab, Instant::now());
-        let mut command = lab.command();
-        command.args(["cluster", words[0]]).arg(lab.dir()).args(&words[1..]);
-        let mut child = command.stdout(Stdio::null()).spawn().expect("keelhaul cluster");
+        let mut command = self.lab.command();
+        command.args(["cluster", words[0]]).arg(self.lab.dir()).args(&words[1..]);
         // A rolling restart starts them itself.
-        let keepers = if words[0] == "restart" { Vec::new() } else { lab.names("keeper") };
+        let keepers = if words[0] == "restart" { Vec::new() } else { self.lab.names("keeper") };
+        self.attend(command, &keepers);
+    }
+
+    /// Runs an operator's `command` under load, and meanwhile starts any of `keepers` that dies.
+    pub fn attend(&mut self, mut command: Command, keepers: &[String]) {
+        self.keep_loaded_for(Duration::from_secs(3));
+        self.note(format!("{:?}", Vec::from_iter(command.get_args())));
+        let (lab, began) = (self.lab, Instant::now());
+        let mut child = command.stdout(Stdio::null()).spawn().expect("keelhaul");
         let attend = move || loop {
             match child.try_wait().expect("keelhaul cluster") {
                 Some(status) => return status.success(),

@@ -6,7 +6,9 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::rc::Rc;
 use std::sync::Mutex;
 
+use keelhaul_model::level;
 use keelhaul_mux::{Budget, Usage, task};
+use keelhaul_node::process::until_misfit;
 use keelhaul_node::{Role, Shutdown};
 use tokio::runtime::Builder;
 
@@ -14,6 +16,7 @@ use super::disk::{Device, Disk};
 use super::load::{Application, Helper};
 use super::network::network;
 use super::servers::Server;
+use super::upgrade;
 use super::verdict::{Check, require};
 use crate::kernel::{self, Pid};
 
@@ -41,6 +44,8 @@ pub(super) struct Machine {
     pub(super) is_faulty: Cell<bool>,
     /// Its disk has failed its present process, which may therefore stop.
     pub(super) may_stop: Cell<bool>,
+    /// Its program is that of the next level.
+    pub(super) is_next: Cell<bool>,
     /// How many processes it has had.
     pub(super) starts: Cell<u32>,
     threads: usize,
@@ -69,6 +74,7 @@ impl Machine {
             held_down: Cell::new(0),
             is_faulty: Cell::new(false),
             may_stop: Cell::new(false),
+            is_next: Cell::new(upgrade::is_ordered()),
             starts: Cell::new(0),
             threads,
             skew_ms: Cell::new(0),
@@ -113,6 +119,7 @@ impl Machine {
 
     /// The first thread of a process. It never returns.
     fn run(&self, program: Program, stop: Shutdown) {
+        upgrade::begin_process(self.is_next.get());
         let mut builder = match self.threads {
             1 => Builder::new_current_thread(),
             _ => Builder::new_multi_thread(),
@@ -121,13 +128,21 @@ impl Machine {
         let runtime = keelhaul_env::runtime::build(&mut builder).expect("a runtime");
         let disk = self.disk.borrow().clone();
         let result = match program {
-            Program::Server(server) => runtime.block_on(server.run(disk, stop.clone())),
+            Program::Server(server) => runtime.block_on(async {
+                tokio::select! {
+                    biased;
+                    result = server.run(disk, stop.clone()) => result,
+                    misfit = until_misfit() => Err(misfit.into()),
+                }
+            }),
             Program::Helper(helper) => runtime.block_on(helper.run(self.address(), stop.clone())),
             Program::Client(application) => {
                 runtime.block_on(application.run(self.address(), stop.clone()))
             }
         };
         let has_reason = if result.is_ok() { stop.is_cancelled() } else { self.may_stop.get() };
+        let has_reason =
+            has_reason || level::misfit().is_some() && !self.is_next.get() && upgrade::is_ordered();
         require!(has_reason, Check::StaysUp, "{} has stopped by itself: {result:?}", self.name);
         tracing::info!(?result, "exits");
         self.kill();

@@ -5,6 +5,7 @@
 //!   with a client that makes the `load`.
 //! - `network` and `disk` are what those run on.
 //! - `scenario` is the course of a history, up to its `ending`. It calls on `faults` and on the `operator`.
+//! - `upgrade` goes on among the faults of some.
 //! - `siege` is a part of it in which one fault lasts.
 //! - `rollback` is its last part but one, in which the catalog loses disks.
 //! - `restarts` is a history of its own, which tries the audit's rules.
@@ -33,6 +34,7 @@ mod scenario;
 mod servers;
 mod siege;
 mod trace;
+mod upgrade;
 mod verdict;
 mod world;
 
@@ -114,6 +116,7 @@ pub(crate) fn run(seed: u64, focus: Focus, trace: Option<tracing::Level>) -> ! {
     let scheduling_delay = plan.scheduling_delay;
     let direct = move || {
         tracing::info!("{plan:#?}");
+        upgrade::begin_process(plan.upgrades);
         network::network().place(Pid::current(), operator::ADDRESS);
         let runtime =
             keelhaul_env::runtime::build(&mut tokio::runtime::Builder::new_current_thread());
@@ -149,6 +152,7 @@ pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
     let events = faults
         .map(Kind::counted_as)
         .chain(load::RACES.map(String::from))
+        .chain(upgrade::EVENTS.map(String::from))
         .chain(Change::ALL.map(Change::counted_as))
         .chain(Neighbour::ALL.map(Neighbour::counted_as));
     let all = events.chain(trace::MILESTONES.into_iter().chain(rollback::EVENTS).map(String::from));

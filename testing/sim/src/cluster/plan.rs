@@ -30,6 +30,8 @@ pub(super) struct Plan {
     pub(super) has_mixed_sizes: bool,
     /// Whether all storage nodes but the first three have spinning disks.
     pub(super) has_classes: bool,
+    /// Whether it is upgraded to the next level among the faults.
+    pub(super) upgrades: bool,
     /// Those that meet in a history of the model.
     pub(super) features: Features,
     pub(super) focus: Focus,
@@ -160,6 +162,7 @@ impl Plan {
             rollbacks: dice.pick(&[0, 1, 2, 3]),
             has_mixed_sizes: dice.0.bool(),
             has_classes: dice.0.f64() < 0.2,
+            upgrades: seed % 3 == 2,
             features: Features::new(),
             focus: Focus::default(),
         };

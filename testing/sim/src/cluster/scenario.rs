@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{join, join3};
+use futures::future::{join, join4};
 use keelhaul_node::Role;
 use keelhaul_sim::model::Feature;
 use tokio::task::JoinSet;
@@ -20,7 +20,7 @@ use super::operator::{self, Change, Operator, PATIENCE};
 use super::siege::Siege;
 use super::verdict::{Check, count, require};
 use super::world::World;
-use super::{grey, restarts, rollback};
+use super::{grey, restarts, rollback, upgrade};
 use crate::kernel;
 
 /// How soon the service manager starts a process that has ended.
@@ -35,6 +35,7 @@ const CALM_CALLS: u32 = 16;
 pub(super) async fn play(world: &World) {
     let supervise = async {
         loop {
+            upgrade::replace_older(world);
             world.machines().iter().for_each(Machine::revive);
             sleep(RESTART_WITHIN).await;
         }
@@ -83,6 +84,7 @@ impl Scenario<'_> {
         drop(races);
         tracing::info!("CALM");
         *network().link(far_client) = Link::default();
+        upgrade::conclude(world, operator).await;
         operator.await_settled().await;
         self.check_service().await;
         load::try_everything(&operator.client()).await;
@@ -150,6 +152,7 @@ impl Scenario<'_> {
                 has_damage = self.round(has_damage).await;
             }
             tracing::info!("CALM");
+            upgrade::conclude(world, operator).await;
             operator.await_settled().await;
             sleep(CLIENTS_RETURN).await;
             load::enter(Phase::Calm);
@@ -237,7 +240,7 @@ impl Scenario<'_> {
             }
         };
         tokio::select! {
-            _ = join3(destroy, change, disturb) => load::enter(Phase::Lull),
+            _ = join4(destroy, change, disturb, upgrade::play(self.world, &self.operator, time)) => load::enter(Phase::Lull),
             () = read_reports => unreachable!("it never ends"),
         }
         has_damage

@@ -59,6 +59,7 @@ impl Server {
             threads: None,
             tls_records: settings.tls_records,
             pace_bulk: settings.paces_bulk,
+            skip_levels: false,
         };
         let catalog = CatalogConfig { endpoints: roster.shards[0].clone() };
         match role {

@@ -41,6 +41,8 @@ pub(crate) enum Check {
     Usage,
     /// The report does not say "healthy" while a node is down or an object is lost, nor call garbage short.
     Health,
+    /// No older program is at work once anything is written at a new level.
+    Level,
     /// Nothing panics, aborts or hangs.
     NoPanic,
     /// No server stops unless it was told to, or its disk has failed it.

@@ -23,6 +23,8 @@ pub(super) struct World {
     pub(super) roster: RefCell<Roster>,
     /// It has the generation that new configs get.
     pub(super) ledger: RefCell<Ledger>,
+    /// The operator is at work on an upgrade, and may leave older programs running.
+    pub(super) is_upgrading: Cell<bool>,
     /// Those that have not been retired.
     machines: RefCell<Vec<Rc<Machine>>>,
     last_number: Cell<u8>,
@@ -46,9 +48,17 @@ impl World {
             storage: Default::default(),
         };
         let (roster, machines, last_number) = (roster.into(), RefCell::default(), Cell::new(1));
-        let (ledger, shards_removed) = Default::default();
-        let world =
-            Self { plan, credentials, roster, ledger, machines, last_number, shards_removed };
+        let (ledger, shards_removed, is_upgrading) = Default::default();
+        let world = Self {
+            plan,
+            credentials,
+            roster,
+            ledger,
+            machines,
+            last_number,
+            shards_removed,
+            is_upgrading,
+        };
         let size = &world.plan.size;
         (0..size.shards).for_each(|_| world.add_shard());
         (0..size.storage_nodes).for_each(|_| world.add(Role::Storage));

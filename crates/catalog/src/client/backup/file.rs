@@ -11,14 +11,15 @@ use std::io::{self, Read, Write};
 
 use bytes::{Buf, Bytes};
 use keelhaul_model::checksum::crc32c;
+use keelhaul_model::level::{self, Formats};
 use prost::Message;
 
 use super::error::BackupError;
 
 const MAGIC: &[u8; 16] = b"KEELHAUL CATALOG";
-/// Format 1 had no kept versions, 2 no dates of retentions, and 3 no rows of mirrors' places. They are read in
+/// Format 1 had no kept versions, 2 no dates of retentions, 3 no rows of mirrors' places, and 4 no level. They are read in
 /// the same way.
-const FORMAT: u32 = 4;
+const FORMAT: u32 = Formats::at(level::OWN).backup;
 
 /// As much as a catalog member takes in one request.
 const MAX_ROW_BYTES: u32 = 8 << 20;

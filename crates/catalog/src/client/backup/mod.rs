@@ -21,6 +21,7 @@ use bytes::Bytes;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Restored};
+use keelhaul_model::level::{self, Misfit};
 use keelhaul_model::{GroupId, now_ms};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -217,6 +218,10 @@ impl<R: Read> Backup<R> {
             schemes.extend(chunks.map(|chunk| (chunk.group, chunk.scheme())));
         }
         let map: ClusterMap = map.ok_or(BackupError::Damaged)?;
+        let (own, cluster) = (level::newest(), map.levels.unwrap_or_default().floor);
+        if cluster > own {
+            return Err(Error::Invalid(Misfit::TooOld { own, cluster }.to_string()).into());
+        }
         let (highest, checksum) = (highest.max(map.epoch.0), sum.checksum);
         let (retentions, successors, used_dates) = Default::default();
         Ok(Self {

@@ -17,6 +17,7 @@ use futures::channel::mpsc;
 use futures::future::{join_all, try_join_all};
 use futures::{SinkExt, StreamExt};
 use keelhaul_model::cluster::ClusterMap;
+use keelhaul_model::level;
 use keelhaul_model::{Epoch, Version, now_ms};
 
 use super::buckets::Buckets;
@@ -51,7 +52,9 @@ pub(crate) async fn restore(
         return Ok(());
     }
     buckets.withdraw_claims(map.origin);
-    let map = map_after_restore(map, leap);
+    let mut map = map_after_restore(map, leap);
+    map.raise_level(*level::served().start());
+    level::learn(map.levels.unwrap_or_default()).map_err(|it| Error::Invalid(it.to_string()))?;
     let routes = maps.plan(&map)?;
     let mut past = Dates::up_to(latest_clock_ms(&routes).await?);
     used_dates.into_values().for_each(|date_ms| past.insert(date_ms, now_ms()));

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use keelhaul_model::level;
 use keelhaul_model::{ShardId, Term};
 use keelhaul_mux::{Connection, Dialer, Health, Line};
 use parking_lot::Mutex;
@@ -147,7 +148,14 @@ impl Members {
         let time_left = deadline.saturating_duration_since(Instant::now());
         let time_left_ms = u32::try_from(time_left.as_millis()).unwrap_or(u32::MAX);
         let (relay, shown) = (route.is_relay, self.memory.show());
-        Request { time_left_ms, relay, shown, proof: proof.into(), ..Request::default() }
+        Request {
+            time_left_ms,
+            relay,
+            shown,
+            proof: proof.into(),
+            levels: Some(level::known()),
+            ..Request::default()
+        }
     }
 
     /// Returns when requests go to another member than `route`'s.
@@ -250,7 +258,7 @@ impl Members {
 
     /// A member's status, through a new line if need be.
     pub(super) async fn probe(&self, index: usize) -> Result<Status, Fault> {
-        self.probe_with(index, Request::default()).await
+        self.probe_with(index, Request { levels: Some(level::known()), ..Request::default() }).await
     }
 
     async fn probe_with(&self, index: usize, request: Request) -> Result<Status, Fault> {

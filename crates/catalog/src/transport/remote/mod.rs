@@ -370,6 +370,7 @@ impl ShardClient for Shard {
                 let number = first.iter().flatten().map(|status| status.member).next();
                 let wall_ms = first.iter().flatten().map(|status| status.wall_ms).sum();
                 let boot_id = first.iter().flatten().map(|status| &*status.boot_id).collect();
+                let program = first.iter().flatten().find_map(|it| it.program.as_deref().cloned());
                 let state = match first {
                     Ok(Ok(_)) => timeout_at(deadline, self.role(member, latest)).await.ok(),
                     Ok(Err(fault)) => Some(Err(fault.to_string())),
@@ -378,7 +379,10 @@ impl ShardClient for Shard {
                 let state = state.unwrap_or_else(|| Err("it is behind the others".into()));
                 let (address, number) =
                     (self.endpoints[member].clone(), number.filter(|_| state.is_ok()));
-                (MemberStatus { address, state, is_full, flaw: None, wall_ms, boot_id }, number)
+                (
+                    MemberStatus { address, state, is_full, flaw: None, wall_ms, boot_id, program },
+                    number,
+                )
             });
             let (mut states, numbers): (Vec<_>, Vec<_>) =
                 join_all(states).await.into_iter().unzip();

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_model::checksum::BodySum;
+use keelhaul_model::chunk::{Levels, Program};
 use keelhaul_model::note::{Mark, Order, Standing};
 use keelhaul_model::{ShardId, Term};
 use keelhaul_mux::{
@@ -77,6 +78,9 @@ pub struct Request {
     /// else when the time is up.
     #[prost(uint64, optional, tag = "30")]
     pub until_led_in: Option<u64>,
+    /// What the caller knows. A member reads no map, so this is how it learns.
+    #[prost(message, optional, tag = "13")]
+    pub levels: Option<Levels>,
 }
 
 /// A mark, as a caller remembers it.
@@ -406,6 +410,9 @@ pub struct Status {
     /// For people: why its next start would fail.
     #[prost(string, optional, tag = "31")]
     pub start_obstacle: Option<String>,
+    /// Only in the answer to a request that has levels and no operation.
+    #[prost(message, optional, boxed, tag = "60")]
+    pub program: Option<Box<Program>>,
 }
 
 impl Status {

@@ -46,6 +46,7 @@ struct State {
     notes: Vec<KeptNote>,
     marks: Marks,
     tenure: Tenure,
+    floor: u32,
     flushed: Contents,
     /// The store that is in use, of which `flushed` is an earlier state.
     current: Arc<Mutex<Contents>>,
@@ -141,6 +142,15 @@ impl Engine for CatalogDisk {
 
     fn keep_tenure(&self, tenure: Tenure) -> io::Result<()> {
         lock(&self.state).tenure = tenure;
+        Ok(())
+    }
+
+    fn floor(&self) -> io::Result<u32> {
+        Ok(lock(&self.state).floor)
+    }
+
+    fn keep_floor(&self, floor: u32) -> io::Result<()> {
+        lock(&self.state).floor = floor;
         Ok(())
     }
 
