@@ -39,7 +39,7 @@ checker:
 	scripts/setup go
 	scripts/build-checker $(TARGET)/release
 
-## Leaves a tarball, a Debian package and a Python wheel in dist/. See docs/guide/install.md.
+## Leaves a tarball, a Debian package, an OCI image and a Python wheel in dist/. See docs/guide/install.md.
 dist: tuned
 	scripts/setup debian
 	sdk/python/install $(TARGET) release

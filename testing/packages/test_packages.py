@@ -3,12 +3,15 @@
 The servers go into a throwaway copy of this machine, which needs root.
 """
 
+import hashlib
+import json
 import os
 import re
 import shutil
 import signal
 import subprocess
 import sys
+import tarfile
 import tempfile
 import time
 import unittest
@@ -93,8 +96,8 @@ class Machine:
 
 
 class Packages(unittest.TestCase):
-    def test_the_checksums_are_those_of_all_three(self):
-        self.assertEqual(shell("sha256sum --check SHA256SUMS", cwd=PACKAGES).count(": OK"), 3)
+    def test_the_checksums_are_those_of_all_four(self):
+        self.assertEqual(shell("sha256sum --check SHA256SUMS", cwd=PACKAGES).count(": OK"), 4)
 
     def test_the_debian_package_runs_a_cluster_and_leaves_its_data(self):
         machine = Machine(self)
@@ -115,6 +118,34 @@ class Packages(unittest.TestCase):
         machine = Machine(self)
         machine.run("".join(guide("The tarball")), "/packages")
         self.run_a_cluster(machine, "/usr/local")
+
+    def test_the_image_is_whole_and_serves_with_nothing_else(self):
+        require(self, os.geteuid() == 0, "root")
+        root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        image = self.enterContext(tarfile.open(next(PACKAGES.glob("*.oci.tar"))))
+
+        def blob(entry: dict) -> bytes:
+            body = image.extractfile("blobs/" + entry["digest"].replace(":", "/")).read()
+            found = ["sha256:" + hashlib.sha256(body).hexdigest(), len(body)]
+            self.assertEqual(found, [entry["digest"], entry["size"]])
+            return body
+
+        manifest = json.loads(blob(json.load(image.extractfile("index.json"))["manifests"][0]))
+        config = json.loads(blob(manifest["config"]))["config"]
+        subprocess.run(["tar", "-xzC", root], input=blob(manifest["layers"][0]), check=True)
+        root.chmod(0o755)
+        # Both end with the shell, which is the first process of their namespace.
+        inside = ["unshare", "--net", "--pid", "--kill-child", f"--mount-proc={root}/proc"]
+        (root / "proc").mkdir()
+        program = f"chroot --userspec={config['User']} {root} {config['Entrypoint'][0]}"
+        store = config["WorkingDir"] + "/store"
+        script = f"""ip link set lo up
+            {program} serve {store} >/dev/null 2>&1 &
+            export KEELHAUL_CONFIG={store}/client.toml
+            until {program} mb kh://films 2>/dev/null; do kill -0 $!; sleep 0.1; done
+            echo from an image | {program} cp - kh://films/hello >/dev/null
+            {program} cat kh://films/hello"""
+        self.assertEqual(shell(script, inside), "from an image")
 
     def run_a_cluster(self, machine: Machine, prefix: str) -> str:
         """Runs all the machines of the example topology on this one, and gives their units."""

@@ -16,6 +16,7 @@ mod bundle;
 mod disks;
 mod entries;
 mod front;
+pub mod kubernetes;
 mod members;
 mod ranges;
 mod render;

@@ -1,11 +1,13 @@
 //! `keelhaul generate`
 
 use std::collections::BTreeSet;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use keelhaul_admin::say;
+use keelhaul_model::units::Size;
 use keelhaul_node::{Role, config};
 
+use keelhaul_admin::deploy::kubernetes::{CLUSTER, CREATE, Manifests, Options};
 use keelhaul_admin::deploy::{self, Node, Setting, Shards, Topology};
 
 #[derive(clap::Args)]
@@ -24,6 +26,48 @@ pub(crate) struct Args {
     /// or for a cluster that has never run
     #[arg(long)]
     new_catalog: bool,
+    #[command(flatten)]
+    pods: Pods,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Kubernetes")]
+struct Pods {
+    /// Also write the cluster as objects of Kubernetes, into OUT; deploy/kubernetes.toml is a topology for that
+    #[arg(long, value_name = "OUT", requires = "image")]
+    kubernetes: Option<PathBuf>,
+    /// The image of `make dist`, by its name in your registry
+    #[arg(long, value_name = "NAME", requires = "kubernetes")]
+    image: Option<String>,
+    /// The label of Kubernetes's nodes whose values are the topology's domains
+    #[arg(
+        long,
+        value_name = "LABEL",
+        requires = "kubernetes",
+        default_value = "topology.kubernetes.io/zone"
+    )]
+    domain_label: String,
+    /// The class of the claims for disks [default: that of the cluster]
+    #[arg(long, value_name = "NAME", requires = "kubernetes")]
+    storage_class: Option<String>,
+    /// What each storage node claims
+    #[arg(long, value_name = "SIZE", requires = "kubernetes", default_value = "100GiB")]
+    storage_disk: Size,
+    /// What each catalog member claims
+    #[arg(long, value_name = "SIZE", requires = "kubernetes", default_value = "20GiB")]
+    catalog_disk: Size,
+}
+
+impl Pods {
+    fn options(&self) -> Option<Options> {
+        Some(Options {
+            image: self.image.clone()?,
+            domain_label: self.domain_label.clone(),
+            storage_class: self.storage_class.clone(),
+            storage_disk: self.storage_disk,
+            catalog_disk: self.catalog_disk,
+        })
+    }
 }
 
 pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
@@ -44,6 +88,8 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         node.role == Role::Catalog && shard >= known_shards && !node.drain
     };
     let shards = if args.new_catalog { Shards::MadeAnew } else { Shards::Kept };
+    let options = args.pods.options();
+    let manifests = options.as_ref().map(|it| Manifests::new(&topology, it)).transpose()?;
     deploy::generate(&topology, &args.dir, shards)?;
 
     for shard in topology.shards_that_could_grow() {
@@ -53,6 +99,14 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
     }
     say!("Keep ca.key and token.key off the machines. Clients need client.toml and ca.pem.");
     say!("If the cluster runs already, finish with `keelhaul admin apply {}`.", args.dir.display());
+    if let Some((manifests, out)) = manifests.zip(args.pods.kubernetes.as_ref()) {
+        let new_members = Vec::from_iter(topology.nodes.iter().filter(is_new));
+        manifests.write(&args.dir, out, &new_members)?;
+        explain_pods(manifests.namespace(), out, !new_members.is_empty());
+        if args.bundles.is_none() {
+            return Ok(());
+        }
+    }
     if let Some(out) = &args.bundles {
         deploy::write_bundles(&topology, &args.dir, out)?;
         say!("Copy each folder in {} to its machine, and there run", out.display());
@@ -80,4 +134,19 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
         }
     }
     Ok(())
+}
+
+fn explain_pods(namespace: &str, out: &Path, has_new_shards: bool) {
+    const OWN: &str = "app.kubernetes.io/name=keelhaul";
+    say!("The files in {} hold the nodes' keys. Run", out.display());
+    if has_new_shards {
+        let create = out.join(CREATE);
+        say!("    kubectl apply --server-side -f {}    # only this once", create.display());
+        say!("    kubectl -n {namespace} wait job -l {OWN} --for=condition=Complete --timeout=10m");
+        say!("    kubectl -n {namespace} delete job -l {OWN} && rm {}", create.display());
+    }
+    say!("    kubectl apply --server-side -f {}", out.join(CLUSTER).display());
+    if !has_new_shards {
+        say!("No shard is new. If the cluster has never been created, add --new-catalog.");
+    }
 }
