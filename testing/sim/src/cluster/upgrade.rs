@@ -66,7 +66,8 @@ pub(super) async fn play(world: &World, operator: &Operator<'_>, time: Duration)
             let go_back = async {
                 sleep(POLL.mul_f64(kernel::fraction().powi(4))).await;
                 if kernel::chance(0.5) {
-                    install(&kernel::pick(&servers(world)), false);
+                    let machine = kernel::pick(&servers(world));
+                    install(&machine, false);
                 }
             };
             join(go_back, timeout(4 * POLL, finish(operator))).await.1.ok();
