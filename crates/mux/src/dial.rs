@@ -124,7 +124,8 @@ impl Dialer {
         let hello = if unspoken.is_some() { Bytes::new() } else { hello };
         socket.write_one(Frame::connection(Content::Hello(hello))).await?;
         let reply = socket.read_one().await?.content;
-        match unspoken {
+        let is_refused = crate::foreign::refusal_in(&reply).is_some();
+        match unspoken.or(self.tls.alpn_protocols.first().filter(|_| is_refused)) {
             Some(own) => Err(crate::foreign::loss(own, &protocol, &reply)),
             None => Ok((Carrier::Socket(socket), reply)),
         }

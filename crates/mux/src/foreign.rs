@@ -37,12 +37,21 @@ impl Refusals {
     }
 }
 
-/// What a caller that speaks `own` makes of the `reply` of a server with which it has `agreed` on less.
+/// What a server has said, if `reply` is one of its [`Refusals`].
+pub(crate) fn refusal_in<B>(reply: &Content<B>) -> Option<&[u8]> {
+    match reply {
+        Content::GoAway { code: UNSUPPORTED, payload, .. }
+            if Dialect::level_in(payload).is_some() =>
+        {
+            Some(payload)
+        }
+        _ => None,
+    }
+}
+
+/// What a caller that speaks `own` makes of the `reply` of a server with which it has `agreed` on too little.
 pub(crate) fn loss<B>(own: &[u8], agreed: &[u8], reply: &Content<B>) -> Loss {
-    let refusal = match reply {
-        Content::GoAway { code: UNSUPPORTED, payload, .. } => &payload[..],
-        _ => &[],
-    };
+    let refusal = refusal_in(reply).unwrap_or_default();
     let theirs = Dialect::level_in(refusal).or(Dialect::level_in(agreed)).unwrap_or(0);
     let verdict = if theirs < level::floor() {
         "it runs an earlier version, so it is too old for the cluster, or this program is too new"

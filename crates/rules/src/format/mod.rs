@@ -77,7 +77,7 @@ pub fn decode_value<T: Message + Default>(value: &Option<Bytes>) -> Result<Optio
 }
 
 /// Whether two values are one record. That of an older format is encoded again with the present one.
-pub(crate) fn is_same(a: Option<&[u8]>, b: Option<&[u8]>) -> bool {
+pub fn is_same(a: Option<&[u8]>, b: Option<&[u8]>) -> bool {
     match (a.map(payload), b.map(payload)) {
         (Some(Ok(a)), Some(Ok(b))) => a == b,
         _ => a == b,

@@ -53,7 +53,10 @@ impl Catalog {
                     errors.add(keys::owner_at(&key[1..])?.bucket_id, Usage::default() - usage);
                     if let Some((list, birth)) = list_for(&key[1..])?.zip(birth)
                         && let Some(entry) = index_keys.entry(&list, &key, birth)
-                        && indexes.get(&entry.key) != entry.value.as_ref()
+                        && !format::is_same(
+                            indexes.get(&entry.key).map(|it| &**it),
+                            entry.value.as_deref(),
+                        )
                     {
                         faults.push(format!("{} is not indexed", key.escape_ascii()));
                     }
