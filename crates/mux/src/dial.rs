@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryFutureExt;
-use keelhaul_wire::{Balance, Content, Frame, MAX_MESSAGE, Violation};
+use keelhaul_wire::{ALPN, Balance, Content, Frame, MAX_MESSAGE, Violation};
 use parking_lot::Mutex;
 use rustls::ClientConfig;
 use rustls::pki_types::ServerName;
@@ -124,7 +124,7 @@ impl Dialer {
         let hello = if unspoken.is_some() { Bytes::new() } else { hello };
         socket.write_one(Frame::connection(Content::Hello(hello))).await?;
         let reply = socket.read_one().await?.content;
-        let is_refused = crate::foreign::refusal_in(&reply).is_some();
+        let is_refused = protocol != ALPN && crate::foreign::refusal_in(&reply).is_some();
         match unspoken.or(self.tls.alpn_protocols.first().filter(|_| is_refused)) {
             Some(own) => Err(crate::foreign::loss(own, &protocol, &reply)),
             None => Ok((Carrier::Socket(socket), reply)),

@@ -77,11 +77,9 @@ fn expect_complaint(cluster: &Cluster, name: &str, ahead: u32, words: &str) {
     assert!(!node.is_ready(), "{name} serves");
 }
 
-fn wait_recorded(cluster: &Cluster, level: u32) {
-    for name in cluster.names("catalog") {
-        let file = cluster.node(&name).data_dir.join(format!("level-{level}"));
-        wait_until("a member has recorded the level", || file.exists());
-    }
+pub(crate) fn wait_recorded(cluster: &Cluster, member: &str, level: u32) {
+    let file = cluster.node(member).data_dir.join(format!("level-{level}"));
+    wait_until("a member has recorded the level", || file.exists());
 }
 
 #[test]
@@ -161,7 +159,7 @@ fn p1_i_a_program_that_is_too_old_says_so_and_harms_nothing() {
 fn p1_i_a_program_that_is_too_new_says_so_unless_it_may_skip_levels() {
     let cluster = small_cluster();
     install_everywhere(&cluster, 1);
-    wait_recorded(&cluster, OWN);
+    wait_recorded(&cluster, "catalog-0-0", OWN);
     // These share a level with the other nodes, but not the cluster's.
     for name in ["storage-0", "catalog-0-0", "gateway-0", "keeper-0"] {
         expect_complaint(&cluster, name, 2, "this program is too new");

@@ -319,3 +319,13 @@ fn a_tagging_and_a_copy_that_have_receipts_of_format_1_are_replayed() {
         );
     });
 }
+
+#[test]
+fn the_last_folders_without_a_level_open_whole_and_get_one() {
+    opens_whole("6e69178b-healthy", |cluster, _, _| {
+        for name in cluster.names("catalog") {
+            levels::wait_recorded(cluster, &name, keelhaul_model::level::OWN);
+        }
+    });
+    opens_whole("6e69178b-mirrored", |cluster, _, _| assert_mirror_goes_on(cluster));
+}
