@@ -84,8 +84,7 @@ impl Scenario<'_> {
         drop(races);
         tracing::info!("CALM");
         *network().link(far_client) = Link::default();
-        upgrade::conclude(world, operator).await;
-        operator.await_settled().await;
+        self.settle().await;
         self.check_service().await;
         load::try_everything(&operator.client()).await;
         if std::env::var("KEELHAUL_DEFECT").is_ok_and(|it| it == "lost-records") {
@@ -152,8 +151,7 @@ impl Scenario<'_> {
                 has_damage = self.round(has_damage).await;
             }
             tracing::info!("CALM");
-            upgrade::conclude(world, operator).await;
-            operator.await_settled().await;
+            self.settle().await;
             sleep(CLIENTS_RETURN).await;
             load::enter(Phase::Calm);
             has_damage
@@ -192,6 +190,12 @@ impl Scenario<'_> {
         mixed.empty().await;
         self.check_clients_end().await;
         Ending { world, operator }.check_garbage_goes().await;
+    }
+
+    /// Ends the changes that the rounds have begun.
+    async fn settle(&self) {
+        upgrade::conclude(self.world, &self.operator).await;
+        self.operator.await_settled().await;
     }
 
     /// Takes and returns whether a disk may have damage that nobody has found.
