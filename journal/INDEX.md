@@ -11,6 +11,7 @@
 - [One model for every feature](one-model.md).
 - [A download keeps its version](pinned-versions.md).
 - [A revocation is never refused for want of room](room-for-revocations.md).
+- [A failure domain may hold one piece fewer than the parity](shared-domains.md).
 - [One command, and one routine, put a change in force](terms.md).
 - [A request passes through `s3s` twice: for its signature, and to be parsed](two-passes-through-s3s.md).
 - [An undo draws a number, and later versions carry it](undo-numbers.md).

@@ -3,6 +3,8 @@
 fill     sixty disks of sizes 1:2:3 are filled, lose a machine, and get four more
 absence  a machine is down for twice `dead_after`, and returns
 rebuild  throttled disks die or are emptied, beside small operations and uploads
+zone     three zones under the farm's load lose one, and then a disk, and get them back
+decode   segments are read with all three zones, and without one
 """
 
 import argparse
@@ -16,6 +18,7 @@ from pathlib import Path
 from statistics import mean
 
 from .site import Json, is_whole, metric, start
+from .zones import decode, zone
 
 MIXED = [1, 1, 2, 3, 3]
 
@@ -254,7 +257,7 @@ def rebuild(options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    scenes = {scene.__name__: scene for scene in (fill, absence, rebuild)}
+    scenes = {scene.__name__: scene for scene in (fill, absence, rebuild, zone, decode)}
     parser = argparse.ArgumentParser(
         "python3 -m bench.disks",
         description=__doc__,
@@ -267,6 +270,10 @@ def main() -> None:
     parser.add_argument("--ssd", action="store_true", help="rebuild: add four solid-state disks")
     parser.add_argument("--written-mb", type=float, default=1, help="rebuild: to a disk, a second")
     parser.add_argument("--stages", type=int, default=3, help="rebuild: only the first so many")
+    parser.add_argument("--clients", type=int, default=15, help="zone: of farm-mix")
+    parser.add_argument("--scale", type=float, default=0.1, help="zone: of its bulk")
+    parser.add_argument("--stage-s", type=int, default=30, help="zone: how long a stage is timed")
+    parser.add_argument("--down-s", type=int, default=600, help="zone: before the disk is lost")
     parser.add_argument("--set", action="append", default=[], metavar="ROLE.FIELD=VALUE")
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit("stopped"))

@@ -557,7 +557,7 @@ fn the_guides_topology_of_a_hundred_machines_is_valid() {
 fn the_planning_guides_topologies_are_valid() {
     let guide = include_str!("../../docs/operate/planning.md");
     let topologies = Vec::from_iter(guide.split("```").filter_map(|it| it.strip_prefix("toml\n")));
-    assert_eq!(topologies.len(), 2);
+    assert_eq!(topologies.len(), 3);
     for topology in topologies {
         let machines = Machines(tempfile::tempdir().unwrap());
         fs::write(machines.0.path().join("t.toml"), topology).unwrap();

@@ -7,7 +7,9 @@ use std::time::Instant;
 use anyhow::{Context, bail, ensure};
 use keelhaul_client::Client;
 use keelhaul_keeper::Roster;
-use keelhaul_keeper::status::{NodeReport, Report};
+use keelhaul_keeper::status::{AdviceKind, NodeReport, Report};
+use keelhaul_model::cluster::ShareDomains;
+use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_node::{Role, files, http};
 
 use crate::deploy::{self, Node, Topology};
@@ -43,6 +45,10 @@ const GIVEN_UP: &str = "given-up";
 /// How many reports in a row may fail to come, each within the client's timeout, before a command
 /// stops waiting. More would only delay the news that the cluster is down.
 const MAX_MISSED_REPORTS: u32 = 10;
+
+/// A restart stops one in so many of a role's machines at once, rounded up. With more at once it ends sooner,
+/// and fewer coded groups have all their members meanwhile: here over half do.
+const RESTART_STEPS: usize = 16;
 
 /// A roster that the cluster has taken up, and may still be carrying out.
 pub struct Applied {
@@ -143,6 +149,33 @@ fn confirm(warning: &str) -> anyhow::Result<()> {
         crate::ask("Go on?")? != Some(false),
         "the cluster is unchanged, but its topology file has the change: undo it there"
     );
+    Ok(())
+}
+
+/// Lets pieces share failure domains, after telling the operator the gain and the price. At a terminal it
+/// asks first, and a script must have `agreed`.
+pub async fn share_domains(client: &Client, agreed: bool) -> anyhow::Result<()> {
+    let report = report(client).await?;
+    if report.pieces_share_domains {
+        note!(
+            "keelhaul: pieces share domains already, and large uploads are kept as {}",
+            report.scheme
+        );
+        return Ok(());
+    }
+    match report.advice.iter().find(|it| it.kind == AdviceKind::ShareDomains) {
+        Some(offer) => note!("{}.", offer.message),
+        None => note!(
+            "Large uploads would stay {} for now. With other nodes, or while repair has nowhere else to go, \
+             a failure domain could hold one piece of a chunk fewer than its parity.",
+            report.scheme
+        ),
+    }
+    ensure!(
+        agreed || crate::ask("This cannot be undone. Go on?")? == Some(true),
+        "the cluster is unchanged. To change it, which cannot be undone, add --yes"
+    );
+    client.admin_policy(Some(Change::ShareDomains(ShareDomains {}))).await?;
     Ok(())
 }
 
@@ -353,19 +386,61 @@ pub async fn restart_in_turn(
     await_leave_to_stop(client, topology).await.map(drop)
 }
 
-/// A domain has at most one copy of a chunk and a minority of a shard, so its nodes of those
-/// roles go together. Nothing keeps gateways, fronts or keepers apart, so they go one by one. Keepers are
+/// Every chunk and every shard can do without one domain, so its nodes of those roles may go together. But a
+/// large domain goes a few machines at a time: without a whole zone, a third of the disks would be idle, reads
+/// would be decoded, and uploads would stay copies for good.
+///
+/// Nothing keeps gateways, fronts or keepers apart, so they go one by one. Keepers are
 /// last, as they are the ones that begin to use a new format.
 fn batches(topology: &Topology) -> Vec<Vec<&Node>> {
     let mut batches = Vec::new();
     for role in [Role::Catalog, Role::Storage] {
-        let mut nodes: Vec<_> = topology.of(role).collect();
-        nodes.sort_by_key(|node| topology.domain(node));
-        let domains = nodes.chunk_by(|a, b| topology.domain(a) == topology.domain(b));
-        batches.extend(domains.map(<[_]>::to_vec));
+        let mut domains = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
+        for node in topology.of(role) {
+            let machines = domains.entry(topology.domain(node)).or_default();
+            machines.entry(&node.machine).or_default().push(node);
+        }
+        let at_once = domains.values().map(BTreeMap::len).sum::<usize>().div_ceil(RESTART_STEPS);
+        for machines in domains.into_values().map(|it| Vec::from_iter(it.into_values())) {
+            let evenly = machines.len().div_ceil(machines.len().div_ceil(at_once));
+            batches.extend(machines.chunks(evenly).map(<[_]>::concat));
+        }
     }
     for role in [Role::Gateway, Role::S3, Role::Mirror, Role::Keeper] {
         batches.extend(topology.of(role).map(|it| vec![it]));
     }
     batches
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The number of nodes in each batch, for machines of two disks.
+    fn sizes(domains: usize, machines: usize) -> Vec<usize> {
+        let (mut nodes, mut hosts) = (String::new(), String::new());
+        for n in 0..domains * machines {
+            hosts += &format!("m{n} = {{ host = 'm{n}', domain = 'd{}' }}\n", n % domains);
+            for disk in 0..2 {
+                nodes += &format!(
+                    "{{ name = 's{n}-{disk}', role = 'storage', machine = 'm{n}', port = 1 }},"
+                );
+            }
+        }
+        let topology = toml::from_str(&format!("nodes = [{nodes}]\n[machines]\n{hosts}")).unwrap();
+        let size = |batch: Vec<&Node>| {
+            assert!(
+                batch.iter().all(|it| Topology::domain(&topology, it) == topology.domain(batch[0]))
+            );
+            batch.len()
+        };
+        batches(&topology).into_iter().map(size).collect()
+    }
+
+    #[test]
+    fn a_restart_stops_a_rack_whole_and_a_zone_a_few_machines_at_a_time() {
+        assert_eq!(sizes(3, 4), [2; 12]);
+        assert_eq!(sizes(3, 20), [8; 15]);
+        assert_eq!(sizes(16, 13), [26; 16]);
+    }
 }

@@ -38,7 +38,7 @@ pub(crate) struct Topology {
     small: Lottery,
     /// The other groups of copies.
     copied: Lottery,
-    /// The groups that have the map's scheme, and each member in a domain of its own.
+    /// The groups that have the map's scheme, and few enough members in each domain.
     coded: Lottery,
 }
 
@@ -59,11 +59,13 @@ impl Domains {
         } else if group.scheme == Scheme::Copies as i32 {
             return Some(1);
         }
-        let mut apart = Vec::from_iter(group.members.iter().filter_map(|it| self.0.get(it)));
-        apart.sort_unstable();
-        apart.dedup();
-        let is_spread =
-            apart.len() == group.scheme().pieces() && apart.len() == group.members.len();
+        let (scheme, may_share) = (group.scheme(), map.policy.pieces_share_domains);
+        let mut domains = Vec::from_iter(group.members.iter().filter_map(|it| self.0.get(it)));
+        domains.sort_unstable();
+        let is_spread = domains.len() == scheme.pieces()
+            && domains
+                .chunk_by(|a, b| a == b)
+                .all(|it| it.len() <= scheme.most_in_a_domain(may_share));
         (group.scheme == map.scheme && is_spread).then_some(2)
     }
 }
@@ -120,6 +122,7 @@ impl Topology {
     fn has_the_pools_of(&self, map: &ClusterMap) -> bool {
         let (old, pool) = (&self.map.groups, |group| self.domains.pool_of(group, map));
         (old.len(), self.map.scheme) == (map.groups.len(), map.scheme)
+            && self.map.policy.pieces_share_domains == map.policy.pieces_share_domains
             && map.groups.changed(old).all(|(at, group)| pool(group) == pool(&old[at]))
     }
 

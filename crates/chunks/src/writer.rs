@@ -76,12 +76,12 @@ impl Writer {
     }
 
     /// Has blocks that come fast enough erasure-coded, if the cluster can do that. The memory for it
-    /// is charged to the parent of `account`.
+    /// is charged to the parent of `account`. A body that `is_large` need not show its speed first (O-92).
     #[must_use]
-    pub fn coding_bursts(mut self, account: &Account) -> Self {
+    pub fn coding_bursts(mut self, account: &Account, is_large: bool) -> Self {
         if self.destination.storage.stripe_bytes() > 0 {
             let has_coded = layout::has_coded(&self.saved.layout.extents);
-            let striper = Striper::new(account.clone(), has_coded);
+            let striper = Striper::new(account.clone(), has_coded, is_large);
             self.coding = Some(Box::new(Coding { striper, next: None }));
         }
         self

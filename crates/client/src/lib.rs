@@ -23,7 +23,7 @@
 //!
 //! # Slow streams
 //!
-//! A slow upload leaves a stripe at a time (1 or 1.5 MiB), so that the cluster can erasure-code it,
+//! A slow upload leaves a stripe at a time (1 to 1.5 MiB), so that the cluster can erasure-code it,
 //! and a slow download is fetched about as much at a time. So allow about 1 MiB of
 //! [`memory`](Config::memory) for each slow stream. With less they move in smaller steps, which
 //! cost the cluster more. Slow uploads stop at half of it.

@@ -92,9 +92,11 @@ fn coder(scheme: Scheme) -> &'static Coder {
     }
     static RS_4_2: LazyLock<Coder> = LazyLock::new(|| cauchy(Scheme::Rs4Plus2));
     static RS_6_3: LazyLock<Coder> = LazyLock::new(|| cauchy(Scheme::Rs6Plus3));
+    static RS_5_4: LazyLock<Coder> = LazyLock::new(|| cauchy(Scheme::Rs5Plus4));
     match scheme {
         Scheme::Rs4Plus2 => &RS_4_2,
         Scheme::Rs6Plus3 => &RS_6_3,
+        Scheme::Rs5Plus4 => &RS_5_4,
         Scheme::Copies => panic!("copies have no parity"),
     }
 }
@@ -105,7 +107,7 @@ mod tests {
 
     #[test]
     fn any_choice_of_pieces_gives_back_a_row_with_short_and_absent_blocks() {
-        for scheme in [Scheme::Rs4Plus2, Scheme::Rs6Plus3] {
+        for scheme in [Scheme::Rs4Plus2, Scheme::Rs6Plus3, Scheme::Rs5Plus4] {
             let block = |(index, length): (usize, usize)| {
                 (0..length).map(|at| (at * 7 + at / 251 + index * 31) as u8).collect::<Vec<_>>()
             };

@@ -173,7 +173,7 @@ mod tests {
 
     use super::*;
 
-    const SCHEMES: [Scheme; 2] = [Scheme::Rs4Plus2, Scheme::Rs6Plus3];
+    const SCHEMES: [Scheme; 3] = [Scheme::Rs4Plus2, Scheme::Rs6Plus3, Scheme::Rs5Plus4];
 
     #[test]
     fn p1_g_the_blocks_of_any_size_fill_the_pieces_in_order_with_no_gap() {

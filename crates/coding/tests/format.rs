@@ -17,7 +17,8 @@ fn pieces_and_row_sums_are_those_of_isa_l() {
     let chunks = vectors["chunks"].as_array().unwrap();
     assert_eq!(chunks.len(), 14);
     for vector in chunks {
-        let scheme = if vector["scheme"] == "4+2" { Scheme::Rs4Plus2 } else { Scheme::Rs6Plus3 };
+        let schemes = [Scheme::Rs4Plus2, Scheme::Rs6Plus3, Scheme::Rs5Plus4];
+        let scheme = schemes.into_iter().find(|it| vector["scheme"] == it.to_string()).unwrap();
         let size = vector["size"].as_u64().unwrap() as u32;
         let chunk = Chunk { size, salt, origin, scheme: scheme.into(), ..Chunk::default() };
         assert_eq!(describe(CodedChunk::new(chunk).unwrap()), *vector);

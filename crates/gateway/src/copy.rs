@@ -7,6 +7,7 @@ use keelhaul_catalog::{Body, BucketName, Object, Refusal, Source, Write, WriteRe
 use keelhaul_chunks::{ReadAhead, Reader, Saved, Upload, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{Copy, Edit, Progress, Written};
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, Priority};
 use keelhaul_mux::Block;
@@ -145,8 +146,8 @@ async fn rewrite(
     reader.set_salt(salt);
     let mut source = ReadAhead::new(reader);
     let upload = Upload { id, owner: write.owner(), salt };
-    let mut writer =
-        Writer::new(storage, upload, Saved::default()).coding_bursts(call.stream.account());
+    let mut writer = Writer::new(storage, upload, Saved::default())
+        .coding_bursts(call.stream.account(), sum.size > SMALL_BYTES);
     let mut checkpoints = Checkpoints::for_copy(call, write);
 
     let (mut last, mut told_at) = (Vec::new(), Instant::now());

@@ -133,6 +133,7 @@ fn policy_of(map: &ClusterMap) -> Policy {
         maintenance: map.policy.maintenance.clone(),
         resumption: None,
         revision: map.policy.revision,
+        pieces_share_domains: map.policy.pieces_share_domains,
     }
 }
 
@@ -188,6 +189,7 @@ fn apply(change: Change, map: &mut ClusterMap, past: u64) -> Result<(), Error> {
         Change::ResumeCollection(_) => map.keeper.restored = None,
         Change::ForgetGateway(name) => map.former_gateways.retain(|it| it.name != name),
         Change::Maintain(maintenance) => announce(maintenance, map)?,
+        Change::ShareDomains(_) => map.policy.pieces_share_domains = true,
     }
     Ok(())
 }

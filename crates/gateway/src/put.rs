@@ -179,7 +179,7 @@ async fn start(call: Call<'_>, put: &Put, is_slow: bool) -> Result<(Write, Start
     if put.live != 0 {
         writer = writer.live(call.stream.small_account())?;
     } else if put.size.is_none_or(|size| size > SMALL_BYTES) {
-        writer = writer.coding_bursts(call.stream.account());
+        writer = writer.coding_bursts(call.stream.account(), put.size.is_some());
     }
     Ok((write, Start::Writing(Box::new(writer))))
 }

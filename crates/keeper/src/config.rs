@@ -19,10 +19,14 @@ pub struct Config {
     pub catalog: CatalogConfig,
     /// The nodes that the cluster map should list, unless it has had a later revision.
     pub roster: Roster,
-    /// Whether large uploads are erasure-coded, once there are seven failure domains. If not, new
+    /// Whether large uploads are erasure-coded, once there are storage nodes enough. If not, new
     /// chunks are kept as copies, and those that are coded stay so. Default: true.
     #[serde(default = "yes")]
     pub erasure_coding: bool,
+    /// Whether a new cluster lets several pieces of a chunk share a failure domain, so that it can code with
+    /// fewer than seven. One that exists goes by `keelhaul admin share-domains` alone. Default: true.
+    #[serde(default = "yes")]
+    pub share_domains: bool,
     /// How long a replaced or deleted version stays readable by downloads that have it pinned.
     /// Default: 2 minutes.
     #[serde(default = "seconds::<120>")]

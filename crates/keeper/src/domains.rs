@@ -1,6 +1,6 @@
 //! Failure domains: sets of nodes that can fail together, such as those in one rack (P1.h).
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::hash::Hash;
 
 use keelhaul_model::chunk::Scheme;
@@ -18,13 +18,15 @@ pub(crate) struct Domains {
 
 impl Domains {
     pub(crate) fn of(map: &ClusterMap) -> Self {
-        let staying = || map.storage_nodes.iter().filter(|it| !it.draining).map(|it| &*it.domain);
-        let mut schemes = BTreeSet::new();
-        schemes.extend(map.groups.iter().map(Group::scheme));
-        let limit = |scheme| Some((scheme, pieces_per_domain(scheme, staying())?));
+        let staying = map.storage_nodes.iter().filter(|it| !it.draining);
+        let census = Census::of(staying.map(|it| &*it.domain));
+        let limit = |scheme: Scheme| {
+            let most = scheme.most_in_a_domain(map.policy.pieces_share_domains);
+            (scheme, census.pieces_per_domain(scheme).map_or(most, |least| least.max(most)))
+        };
         Self::new(
             map.storage_nodes.iter().map(|node| (node.id, &node.domain)),
-            schemes.into_iter().filter(|it| it.is_coded()).filter_map(limit).collect(),
+            [Scheme::Rs4Plus2, Scheme::Rs6Plus3, Scheme::Rs5Plus4].map(limit).into(),
         )
     }
 
@@ -45,14 +47,19 @@ impl Domains {
         self.of_node[node]
     }
 
-    /// The most members of a group that may be in one domain. It is one, unless domains were merged
-    /// after the cluster had made coded groups.
+    /// The most members of a group that may be in one domain. It is as many as a group that takes
+    /// new chunks may have, unless domains were merged or drained after the cluster had made coded groups.
     pub(crate) fn limit(&self, scheme: Scheme) -> usize {
         self.limits.get(&scheme).copied().unwrap_or(1)
     }
 
-    fn count_beside(&self, node: NodeId, members: &[NodeId]) -> usize {
-        members.iter().filter(|&&member| self.get(member) == self.get(node)).count()
+    /// How many of `members` are in the domain of `node`.
+    pub(crate) fn count_beside<'a>(
+        &self,
+        node: NodeId,
+        members: impl IntoIterator<Item = &'a NodeId>,
+    ) -> usize {
+        members.into_iter().filter(|&&member| self.get(member) == self.get(node)).count()
     }
 
     /// Whether `node` may join `members` in a group.
@@ -96,16 +103,37 @@ impl Domains {
     }
 }
 
-/// The fewest pieces that each domain must be allowed, for a coded chunk to fit on nodes in these
-/// `domains`, one piece to a node. There is none if losing one domain could then lose the chunk.
-pub(crate) fn pieces_per_domain<'a>(
-    scheme: Scheme,
-    domains: impl Iterator<Item = &'a str>,
-) -> Option<usize> {
-    let mut sizes = HashMap::<_, usize>::new();
-    domains.for_each(|domain| *sizes.entry(domain).or_default() += 1);
-    let room = |limit: usize| sizes.values().map(|size| limit.min(*size)).sum::<usize>();
-    (1..=scheme.parity()).find(|&limit| room(limit) >= scheme.pieces())
+/// How many of some storage nodes each failure domain has.
+pub(crate) struct Census(Vec<usize>);
+
+impl Census {
+    /// Takes the domain of each node.
+    pub(crate) fn of<'a>(domains: impl Iterator<Item = &'a str>) -> Self {
+        let mut sizes = HashMap::<_, usize>::new();
+        domains.for_each(|domain| *sizes.entry(domain).or_default() += 1);
+        Self(sizes.into_values().collect())
+    }
+
+    /// How many members a group can have, with at most `limit` in each domain.
+    pub(crate) fn places(&self, limit: usize) -> usize {
+        self.0.iter().map(|size| limit.min(*size)).sum()
+    }
+
+    /// The same, whichever domain has gone.
+    pub(crate) fn places_without_a_domain(&self, limit: usize) -> usize {
+        self.places(limit) - self.0.iter().max().map_or(0, |largest| limit.min(*largest))
+    }
+
+    /// The same, whichever node has gone.
+    pub(crate) fn places_without_a_node(&self, limit: usize) -> usize {
+        self.places(limit) - usize::from(self.0.iter().any(|size| *size <= limit))
+    }
+
+    /// The fewest pieces that each domain must be allowed, for a coded chunk to fit. There is none if
+    /// losing one domain could then lose the chunk.
+    pub(crate) fn pieces_per_domain(&self, scheme: Scheme) -> Option<usize> {
+        (1..=scheme.parity()).find(|&limit| self.places(limit) >= scheme.pieces())
+    }
 }
 
 /// Finds `part` a place that it is paired with, if need be by moving the part that has it to another.
@@ -169,7 +197,8 @@ mod tests {
 
     #[test]
     fn p1_h_a_domain_gets_as_few_pieces_as_can_be_and_never_more_than_the_parity() {
-        let limit = |scheme, domains: &str| pieces_per_domain(scheme, domains.split(' '));
+        let limit =
+            |scheme, domains: &str| Census::of(domains.split(' ')).pieces_per_domain(scheme);
         assert_eq!(limit(Scheme::Rs4Plus2, "a a b c d e f"), Some(1));
         assert_eq!(limit(Scheme::Rs4Plus2, "a a a b b b c c c"), Some(2));
         assert_eq!(limit(Scheme::Rs6Plus3, "a a a b b b c c c"), Some(3));

@@ -86,6 +86,7 @@ async fn find_or_make(
     check_all_unused(&survey)?;
     let (mut map, disks) =
         (ClusterMap::clone(first), Disks::of(&survey, first, config.dead_after.0));
+    map.policy.pieces_share_domains = config.share_domains;
     placement::regroup(&mut map, config.roster.copies, &disks);
     placement::choose_scheme(&mut map, config.erasure_coding, &disks, |_| NodeState::Fit);
     map.raise_level(level::newest());

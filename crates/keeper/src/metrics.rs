@@ -16,6 +16,8 @@ type ByJob<T = Counter> = Family<[(&'static str, &'static str); 1], T>;
 pub(crate) struct Metrics {
     pub(crate) leading: Gauge,
     pub(crate) healthy: Gauge,
+    pub(crate) chunk_bytes: Gauge,
+    pub(crate) stored_bytes: Gauge,
     pub(crate) storage_nodes_down: Gauge,
     pub(crate) groups_to_repair: Gauge,
     pub(crate) groups_moving: Gauge,
@@ -112,7 +114,7 @@ impl Metrics {
         }
     }
 
-    fn gauges(&self) -> [(&str, &str, &Gauge); 10] {
+    fn gauges(&self) -> [(&str, &str, &Gauge); 12] {
         [
             (
                 "mirror_lag_seconds",
@@ -120,6 +122,8 @@ impl Metrics {
                 &self.mirror_lag_seconds,
             ),
             ("healthy", "1 if `keelhaul admin status` would lately have said so", &self.healthy),
+            ("chunk_bytes", "The size of all chunks, each counted once", &self.chunk_bytes),
+            ("stored_bytes", "What their copies and pieces take", &self.stored_bytes),
             ("leading", "1 if this keeper runs the jobs", &self.leading),
             ("storage_nodes_down", "Storage nodes that do not answer", &self.storage_nodes_down),
             ("groups_to_repair", "Groups whose nodes differ", &self.groups_to_repair),

@@ -11,7 +11,7 @@ use keelhaul_model::cluster::{self, ClientNode, ClusterMap, Gateway, Shard, Site
 use keelhaul_model::{NodeId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use crate::domains::{Domains, check_shard_domains, pieces_per_domain};
+use crate::domains::{Census, Domains, check_shard_domains};
 use crate::status::Report;
 use crate::{Error, placement};
 
@@ -57,7 +57,7 @@ pub struct Roster {
 pub struct Storage {
     /// `host:port`.
     pub address: String,
-    /// No two copies or pieces of a new chunk go to nodes that share this.
+    /// What it can fail together with. A chunk survives the loss of all nodes that share this.
     pub domain: String,
     /// Move its groups to other nodes, and give it no more.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -94,11 +94,12 @@ impl Roster {
     /// What an operator should be told first, if this roster would narrow the erasure coding of the
     /// cluster that gave `report`.
     pub fn narrowing_of(&self, report: &Report) -> Option<String> {
-        let before = placement::CODED.into_iter().find(|it| it.to_string() == report.scheme)?;
+        let before = placement::SCHEMES.into_iter().find(|it| it.to_string() == report.scheme)?;
         let staying = self.storage.values().filter(|it| !it.drain);
         let staying = staying.map(|it| (&*it.domain, it.class == Class::Hdd));
-        let domains = placement::bulk_domains(staying, before.pieces());
-        placement::narrowing(before, placement::scheme_for(domains))
+        let may_share = report.pieces_share_domains;
+        let census = placement::bulk_census(staying, before, may_share);
+        placement::narrowing(before, placement::scheme_for(&census, may_share), may_share)
     }
 
     /// Fails unless this can be the next roster of the cluster that has `map`.
@@ -108,7 +109,7 @@ impl Roster {
         let copies = map.groups.first().map_or(self.copies, |group| group.members.len());
         let schemes: BTreeSet<_> = map.groups.iter().map(|group| group.scheme()).collect();
         let has_no_room =
-            |it: &Scheme| it.is_coded() && pieces_per_domain(*it, staying()).is_none();
+            |it: &Scheme| it.is_coded() && Census::of(staying()).pieces_per_domain(*it).is_none();
         let problem = if self.revision < map.roster_revision {
             format!("it is revision {}, and {} is in force", self.revision, map.roster_revision)
         } else if self.copies != copies {
@@ -460,6 +461,15 @@ pub(crate) mod tests {
             mirrors: BTreeMap::new(),
             storage,
         }
+    }
+
+    /// So many domains, of so many machines, of so many disks.
+    pub(crate) fn zones(domains: usize, machines: usize, disks: usize) -> Roster {
+        let mut roster = roster(domains * machines * disks, domains);
+        for (n, node) in roster.storage.values_mut().enumerate() {
+            node.address = format!("m{}:{n}", n % (domains * machines));
+        }
+        roster
     }
 
     /// Each letter is the name of a member, which listens on `port`.

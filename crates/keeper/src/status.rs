@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Debug, Default, Deserialize, Serialize)]
 #[serde(default)]
 pub struct Report {
-    /// Every node is up and caught up, and every chunk has all its copies or pieces, each in
-    /// its own failure domain. A keeper leads, and has audited the storage nodes that run now.
+    /// Every node is up and caught up, and every chunk has all its copies or pieces, spread
+    /// over the failure domains. A keeper leads, and has audited the storage nodes that run now.
     pub healthy: bool,
     /// It is healthy, or would be but for `rebuilt_nodes` and snapshots that are awaited. So any one failure domain may be stopped.
     pub may_stop_a_domain: bool,
@@ -37,9 +37,15 @@ pub struct Report {
     pub problems: Vec<String>,
     /// What needs an operator, although it is no reason not to stop the next node.
     pub warnings: Vec<Warning>,
+    /// What an operator might do better, or may not have thought of. Nothing is wrong.
+    pub advice: Vec<Advice>,
     /// Each counted once, with those that await collection.
     pub chunks: u64,
     pub bytes: u64,
+    /// What their copies and pieces take, on the storage nodes that are up.
+    pub stored_bytes: u64,
+    /// `stored_bytes` for each of `bytes`, to a hundredth. There is none while nothing is stored.
+    pub overhead: Option<f64>,
     /// None unless every shard has answered.
     pub usage: Option<UsageReport>,
     /// The mirrors that write to this cluster, the furthest behind first. None unless the root shard has answered.
@@ -50,8 +56,10 @@ pub struct Report {
     /// The repairs, moves and audit that the leading keeper has under way.
     pub work: Vec<Work>,
     pub copies: usize,
-    /// How large uploads are kept: `copies`, `4+2` or `6+3`.
+    /// How large uploads are kept: `copies`, `5+4`, `4+2` or `6+3`.
     pub scheme: String,
+    /// A failure domain may hold several pieces of a new chunk.
+    pub pieces_share_domains: bool,
     /// Those of `bytes` that are erasure-coded.
     pub coded_bytes: u64,
     #[serde(default)]
@@ -207,6 +215,27 @@ pub enum WorkKind {
 /// To a tenth, rounded down.
 pub(crate) fn percent(part: u64, whole: u64) -> f64 {
     (1000.0 * part as f64 / whole.max(1) as f64).floor() / 10.0
+}
+
+/// Something that an operator should know of the cluster's shape.
+#[derive(Clone, Debug, Deserialize, Serialize)]
+pub struct Advice {
+    pub kind: AdviceKind,
+    /// For people.
+    pub message: String,
+}
+
+/// What some [`Advice`] is about.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AdviceKind {
+    /// The gain and the price of `keelhaul admin share-domains`.
+    ShareDomains,
+    /// Each failure domain is one machine, so the loss of a rack would lose data.
+    DomainsAreMachines,
+    /// A kind that a later version has added.
+    #[serde(other)]
+    Other,
 }
 
 /// Something that needs an operator.

@@ -67,7 +67,9 @@ impl Message for ClusterMap {
         context: DecodeContext,
     ) -> Result<(), DecodeError> {
         match tag {
-            20..=22 | 65 | 70 | 80..=82 => self.policy.merge_field(tag, wire_type, buf, context),
+            20..=22 | 65 | 70 | 80..=82 | 110 => {
+                self.policy.merge_field(tag, wire_type, buf, context)
+            }
             11 | 15 | 16 | 18 | 19 | 23..=26 | 32 | 50 | 57 | 60 | 61 | 71 | 97 => {
                 self.keeper.merge_field(tag, wire_type, buf, context)
             }

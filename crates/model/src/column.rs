@@ -6,7 +6,7 @@
 //! but about a [`Column`] of it, and pieces of one position cannot be taken for another's.
 
 use crate::chunk::{Chunk, Scheme};
-use crate::cluster::{ClusterMap, Group};
+use crate::cluster::{ClusterMap, Group, StorageNode};
 use crate::{ColumnId, GroupId, NodeId};
 
 /// A column's id has its group in the bits below these.
@@ -64,6 +64,7 @@ impl Scheme {
             Self::Copies => 1,
             Self::Rs4Plus2 => 4,
             Self::Rs6Plus3 => 6,
+            Self::Rs5Plus4 => 5,
         }
     }
 
@@ -73,12 +74,19 @@ impl Scheme {
             Self::Copies => 0,
             Self::Rs4Plus2 => 2,
             Self::Rs6Plus3 => 3,
+            Self::Rs5Plus4 => 4,
         }
     }
 
     /// How many pieces there are in all.
     pub fn pieces(self) -> usize {
         self.data() + self.parity()
+    }
+
+    /// The most members that a group which takes new chunks may have in one failure domain, if pieces
+    /// `may_share` one. A chunk is saved with all its pieces but one, and must then survive any domain (P1).
+    pub fn most_in_a_domain(self, may_share: bool) -> usize {
+        if may_share && self.is_coded() { self.parity() - 1 } else { 1 }
     }
 
     /// Whether chunks are kept as pieces, and not as copies.
@@ -119,6 +127,13 @@ impl ClusterMap {
     /// Each group, with its id.
     pub fn groups_by_id(&self) -> impl Iterator<Item = (GroupId, &Group)> {
         (0..).map(GroupId).zip(&self.groups)
+    }
+}
+
+impl StorageNode {
+    /// Its address without the port. Nodes that have the same are on one machine.
+    pub fn host(&self) -> &str {
+        self.address.rsplit_once(':').map_or(&self.address, |(host, _)| host)
     }
 }
 

@@ -26,6 +26,11 @@ impl Builder {
         self.argument(format!("--storage={count}"))
     }
 
+    /// So many failure domains. `storage-N` is in zone `N % count`, and so is the root's member `N`.
+    pub fn zones(self, count: usize) -> Self {
+        self.argument(format!("--zones={count}"))
+    }
+
     /// So many catalog shards. Member 2 of shard 0 is `catalog-0-2`.
     pub fn catalog_shards(self, count: usize) -> Self {
         self.argument(format!("--catalog-shards={count}"))

@@ -64,7 +64,10 @@ impl Cluster {
             for _ in 0..count {
                 topology.nodes.extend(match part {
                     Part::Gateway => vec![next_node(dir, topology, Role::Gateway)],
-                    Part::Storage => vec![next_node(dir, topology, Role::Storage)],
+                    Part::Storage => vec![plan::in_smallest_zone(
+                        topology,
+                        next_node(dir, topology, Role::Storage),
+                    )],
                     Part::Keeper => vec![next_node(dir, topology, Role::Keeper)],
                     Part::S3 => vec![next_node(dir, topology, Role::S3)],
                     Part::Shard => {

@@ -1,6 +1,8 @@
 //! The topology of a new cluster on this machine.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::num::NonZeroUsize;
 use std::path::Path;
 
 use anyhow::ensure;
@@ -16,6 +18,7 @@ const DEFAULT_GATEWAYS: usize = 2;
 /// One more than there are copies, so that there is somewhere to repair to.
 const DEFAULT_STORAGE: usize = 4;
 const DEFAULT_MEMBERS: usize = 3;
+const ZONE: &str = "zone-";
 const KEEPERS: usize = 2;
 
 /// What was asked for. It matters only when a cluster is first made.
@@ -30,6 +33,8 @@ pub enum Shape {
         shards: Option<usize>,
         /// How many members each shard has.
         members: Option<usize>,
+        /// How many failure domains the storage nodes and the members are dealt out to.
+        zones: Option<NonZeroUsize>,
         /// Every gateway is to serve S3 too. This alone can be asked of a cluster that exists.
         gateway_s3: bool,
     },
@@ -59,6 +64,13 @@ impl Shape {
             .chain((0..).map(ShardId).take(shards).flat_map(|shard| members(shard, size)))
             .chain(numbered(Role::Keeper, keepers))
             .collect();
+        if let Self::Cluster { zones: Some(zones), .. } = *self {
+            for role in [Role::Storage, Role::Catalog] {
+                for (n, node) in nodes.iter_mut().filter(|it| it.role == role).enumerate() {
+                    node.domain = Some(format!("{ZONE}{}", n % zones));
+                }
+            }
+        }
         let ports = ports::claim(dir, nodes.len())?;
         nodes.iter_mut().zip(ports).for_each(|(node, port)| node.port = port);
 
@@ -90,8 +102,9 @@ impl Shape {
         );
         let differs = |wish: Option<usize>, fact| wish.is_some_and(|wish| wish != fact);
         let too_late = match *self {
-            Self::Cluster { gateways, storage, shards, members, .. } => {
-                differs(gateways, topology.of(Role::Gateway).count())
+            Self::Cluster { gateways, storage, shards, members, zones, .. } => {
+                differs(zones.map(usize::from), zone_sizes(topology).len())
+                    || differs(gateways, topology.of(Role::Gateway).count())
                     || differs(storage, topology.of(Role::Storage).count())
                     || differs(shards, topology.shards().len())
                     || differs(members, topology.shards()[&ShardId(0)].len())
@@ -109,6 +122,22 @@ impl Shape {
     fn is_single(&self) -> bool {
         matches!(self, Self::SingleProcess { .. })
     }
+}
+
+/// How many storage nodes stay in each zone, if the cluster was made with zones.
+fn zone_sizes(topology: &Topology) -> BTreeMap<&str, usize> {
+    let mut sizes = BTreeMap::new();
+    for domain in topology.staying(Role::Storage).map(|node| topology.domain(node)) {
+        *sizes.entry(domain).or_default() += 1;
+    }
+    sizes.retain(|domain, _| domain.starts_with(ZONE));
+    sizes
+}
+
+/// Puts a new storage node in the zone that has fewest, if there are zones.
+pub(super) fn in_smallest_zone(topology: &Topology, node: Node) -> Node {
+    let smallest = zone_sizes(topology).into_iter().min_by_key(|(_, size)| *size);
+    Node { domain: smallest.map(|(zone, _)| zone.to_owned()).or(node.domain), ..node }
 }
 
 /// Has each of the gateways among `nodes` serve S3.

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::Context;
+use keelhaul_catalog::transport::recovery::Account;
 use keelhaul_catalog::{Backup, BackupError, Catalog, Error, Options, Progress, transport};
 use keelhaul_keeper::Roster;
 use keelhaul_model::chunk::Scheme;
@@ -167,16 +168,16 @@ impl Recovery {
                 others.posts.clone_from(draining);
                 let others = Survey::roll_call(&dialer, others).await;
                 let nodes = survey.reached(Role::Storage).chain(others.reached(Role::Storage));
-                let columns = nodes.flat_map(|it| &it.1.account.columns);
-                let scheme = |position: Option<u8>| match position.map(usize::from) {
-                    None => Scheme::Copies,
-                    Some(at) if at < Scheme::Rs4Plus2.pieces() => Scheme::Rs4Plus2,
-                    Some(_) => Scheme::Rs6Plus3,
-                };
-                // In order, so that a group's highest position decides.
-                let columns = BTreeSet::from_iter(columns.map(|id| ColumnId(*id).column()));
-                let schemes = columns.iter().map(|it| (it.group, scheme(it.position)));
-                return Ok((schemes.collect(), absent));
+                let mut schemes = BTreeMap::new();
+                for Account { name, columns, schemes: named, .. } in nodes.map(|it| &it.1.account) {
+                    for (column, scheme) in columns.iter().zip(named) {
+                        let scheme = Scheme::try_from(*scheme).with_context(|| {
+                            format!("{name} has chunks of a later version of Keelhaul")
+                        })?;
+                        schemes.insert(ColumnId(*column).group(), scheme);
+                    }
+                }
+                return Ok((schemes, absent));
             } else if missing != shown {
                 (self.report)(&format!(
                     "waiting for these to run in the new generation: {missing}"

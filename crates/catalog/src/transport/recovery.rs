@@ -136,6 +136,9 @@ pub struct Account {
     /// Of a storage node: the ids of the columns that it has chunks of.
     #[prost(uint32, repeated, tag = "8")]
     pub columns: Vec<u32>,
+    /// For each of those, the `Scheme` that its records name.
+    #[prost(int32, repeated, tag = "40")]
+    pub schemes: Vec<i32>,
     /// Of a storage node: the latest epoch of the cluster map that it knows of.
     #[prost(uint64, tag = "9")]
     pub epoch: u64,

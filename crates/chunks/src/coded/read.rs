@@ -18,7 +18,7 @@ use crate::scope::RequestScope;
 use crate::timers::REQUEST_TIMEOUT;
 use crate::wanted::Wanted;
 
-/// A row of 6+3 takes 11 pages, and 19 while every piece of its group is moving.
+/// A row of 5+4 takes 12 pages, and 20 while every piece of its group is moving.
 const MOST_SPARE_PAGES: u32 = 24;
 
 /// The least size of [`Config::decoding_memory`](crate::Config::decoding_memory). A budget keeps the

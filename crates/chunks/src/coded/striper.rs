@@ -96,13 +96,14 @@ enum State {
 
 impl Striper {
     /// Stripes are charged to the parent of `account`. An upload that is resumed `has_coded` if an
-    /// earlier attempt had.
-    pub(crate) fn new(account: Account, has_coded: bool) -> Self {
+    /// earlier attempt had. One that `is_large` by its own word begins in a stripe, since a client with
+    /// many uploads at once may show no burst of any.
+    pub(crate) fn new(account: Account, has_coded: bool, is_large: bool) -> Self {
         let now = Instant::now();
         Self {
             account,
             held: Vec::new(),
-            state: if has_coded { State::Between } else { State::Copying },
+            state: if has_coded || is_large { State::Between } else { State::Copying },
             recent: (now, 0),
             announced: 0,
             is_flushing: false,

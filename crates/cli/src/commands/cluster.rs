@@ -1,6 +1,7 @@
 //! `keelhaul cluster`
 
 use std::collections::BTreeMap;
+use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use keelhaul_admin::say;
@@ -97,6 +98,10 @@ pub(crate) struct Up {
     /// How many members each of its shards gets: 3 serve with one down, 5 with two [default: 3]
     #[arg(long, value_name = "3|5")]
     catalog_members: Option<usize>,
+    /// Deal the storage nodes and each shard's members out to so many failure domains, `zone-0` and up
+    /// [default: each node is one]
+    #[arg(long, value_name = "N")]
+    zones: Option<NonZeroUsize>,
     /// Run an S3 front too, and print its keys. It is remembered
     #[arg(long)]
     s3: bool,
@@ -162,9 +167,11 @@ fn up(mut args: Up) -> anyhow::Result<()> {
     if let Some(memory) = args.gateway_memory {
         args.set.push(format!("gateway.node.memory={memory}").parse().map_err(anyhow::Error::msg)?);
     }
-    let Up { gateways, storage, catalog_shards: shards, catalog_members: members, .. } = args;
+    let Up { gateways, storage, catalog_shards: shards, catalog_members: members, zones, .. } =
+        args;
     let shutdown = shutdown_on_signal()?;
-    let shape = Shape::Cluster { gateways, storage, shards, members, gateway_s3: args.gateway_s3 };
+    let shape =
+        Shape::Cluster { gateways, storage, shards, members, zones, gateway_s3: args.gateway_s3 };
     let mut cluster = Cluster::prepare(&args.dir, &shape, &args.set)?;
     if args.s3 && cluster.topology().of(Role::S3).next().is_none() {
         cluster.add(Part::S3, 1)?;

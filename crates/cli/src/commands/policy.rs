@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, ensure};
 use clap::builder::NonEmptyStringValueParser;
-use keelhaul_admin::note;
+use keelhaul_admin::{change, note};
 use keelhaul_client::{Client, ErrorKind, Quota};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::{
@@ -90,6 +90,13 @@ pub(crate) enum Command {
         #[arg(long)]
         tenant: Option<String>,
     },
+    /// Let several pieces of a chunk share a failure domain, as new clusters do, so that three to six domains
+    /// can be erasure-coded. It first says the gain and the price, and cannot be undone
+    ShareDomains {
+        /// Do not ask
+        #[arg(long)]
+        yes: bool,
+    },
     /// After a restore or a recovery: let the keeper delete, for good, every chunk that the catalog does
     /// not know of
     ResumeCollection,
@@ -111,6 +118,7 @@ pub(crate) async fn run(client: &Client, own_token: &str, command: Command) -> a
             }
             change(entry)
         }
+        Command::ShareDomains { yes } => return change::share_domains(client, yes).await,
         Command::ForgetGateway { name } => Change::ForgetGateway(name),
         Command::Maintenance { names, time, end } => {
             let for_ms = time.map_or(0, |time| time.0.as_millis().try_into().unwrap_or(u64::MAX));
@@ -235,6 +243,9 @@ fn show(policy: &Policy) -> anyhow::Result<()> {
         let left = (until_ms / 1000).saturating_sub(SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
         let left = humantime::format_duration(Duration::from_secs(left));
         output::line(format!("awaited  {}, in maintenance for {left} more", nodes.join(", ")))?;
+    }
+    if policy.pieces_share_domains {
+        output::line("allowed  several pieces of a chunk in one failure domain")?;
     }
     let tenants = (policy.tenant_limits.iter().map(|it| &it.tenant))
         .chain(policy.quotas.iter().map(|it| &it.tenant))

@@ -21,7 +21,7 @@ use crate::{Error, Keeper};
 /// About as often as Prometheus asks.
 const VERDICT_EVERY: Duration = Duration::from_secs(15);
 
-/// Keeps the metric `healthy` as `keelhaul admin status` would say it.
+/// Keeps the metric `healthy`, and those of the overhead, as `keelhaul admin status` would say them.
 pub(super) struct Verdict;
 
 impl Job for Verdict {
@@ -30,8 +30,10 @@ impl Job for Verdict {
     async fn pass(&mut self, keeper: &Arc<Keeper>) -> Result<Duration, Error> {
         // A report asks every node, so in a large cluster it is made more seldom.
         let began = Instant::now();
-        let is_healthy = report::glance(keeper).await.healthy;
-        keeper.metrics.healthy.set(is_healthy.into());
+        let report = report::glance(keeper).await;
+        keeper.metrics.healthy.set(report.healthy.into());
+        keeper.metrics.chunk_bytes.set(report.bytes as i64);
+        keeper.metrics.stored_bytes.set(report.stored_bytes as i64);
         Ok(VERDICT_EVERY.max(4 * began.elapsed()))
     }
 }

@@ -1,6 +1,6 @@
 //! Making groups, and choosing the scheme for new chunks.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Topology};
@@ -10,11 +10,10 @@ use super::disks::Disks;
 use super::loads::Loads;
 use super::node_state::NodeState;
 use super::pools::{Pool, Tiers};
-use crate::domains::Domains;
+use super::schemes;
+use super::spread::Spread;
+use crate::domains::Census;
 use crate::{Error, Roster};
-
-/// The widest first.
-pub(crate) const CODED: [Scheme; 2] = [Scheme::Rs6Plus3, Scheme::Rs4Plus2];
 
 /// The map of a new cluster, if its disks are of one size.
 pub fn first_map(cluster_id: &str, roster: &Roster) -> Result<ClusterMap, Error> {
@@ -58,7 +57,9 @@ pub fn recovered_map(
         }
     }
     let count = schemes.last_key_value().map_or(0, |(last, _)| last.index() + 1);
-    let (tiers, domains, mut loads) = (Tiers::of(map), Domains::of(map), BTreeMap::new());
+    // The backup may be from before the operator's word.
+    map.policy.pieces_share_domains |= schemes.values().any(|it| *it == Scheme::Rs5Plus4);
+    let (tiers, spread, mut loads) = (Tiers::of(map), Spread::of(map), BTreeMap::new());
     for number in (map.groups.len() as u32..count as u32).map(GroupId) {
         // Groups are made in runs of one scheme, so one that has no chunks is like the next.
         let scheme = schemes.range(number..).next().map_or(Scheme::Copies, |it| *it.1);
@@ -69,30 +70,9 @@ pub fn recovered_map(
         });
         let too_few =
             || Error::Roster(format!("it has too few storage nodes for chunks kept as {scheme}"));
-        loads.add_group(&mut map.groups, width, &domains).ok_or_else(too_few)?;
+        loads.add_group(&mut map.groups, width, &spread).ok_or_else(too_few)?;
     }
     Ok(())
-}
-
-/// The widest scheme that leaves one of so many failure domains to spare, so that writes go on being
-/// coded while one is down, and repair has somewhere to go.
-pub(crate) fn scheme_for(domains: usize) -> Scheme {
-    CODED.into_iter().find(|scheme| scheme.pieces() < domains).unwrap_or(Scheme::Copies)
-}
-
-/// What an operator should know, if new chunks are kept in a narrower scheme than `before`.
-pub(crate) fn narrowing(before: Scheme, now: Scheme) -> Option<String> {
-    let cost = match now {
-        Scheme::Copies => "take twice the space".to_owned(),
-        _ => format!("survive the loss of {} disks instead of {}", now.parity(), before.parity()),
-    };
-    let needed = before.pieces() + 1;
-    (before.is_coded() && now.pieces() < before.pieces()).then(|| {
-        format!(
-            "{before} needs {needed} failure domains that are not draining; with fewer, new large \
-             uploads are kept as {now}, and {cost}"
-        )
-    })
 }
 
 /// Sets the scheme for new chunks, and makes the first groups of the pools that have none.
@@ -103,34 +83,27 @@ pub(crate) fn choose_scheme(
     state_of: impl Fn(NodeId) -> NodeState,
 ) {
     let (tiers, copies) = (Tiers::of(map), map.groups.first().map_or(1, |it| it.members.len()));
-    let domains = |map: &ClusterMap, pool, counts: &dyn Fn(NodeId) -> bool| {
-        let nodes = tiers.nodes(map, pool).filter(|node| counts(node.id));
-        nodes.map(|node| &node.domain).collect::<HashSet<_>>().len()
-    };
-    let open = |map: &mut ClusterMap, pool: Pool, width: usize, least_domains: usize| {
+    let open = |map: &mut ClusterMap, pool: Pool, width: usize| {
         let exists = |map: &ClusterMap| map.groups.iter().any(|group| Pool::of(group) == pool);
+        let are_enough_fit = |map: &ClusterMap| {
+            let fit = tiers.nodes(map, pool).filter(|it| state_of(it.id) == NodeState::Fit);
+            let census = Census::of(fit.map(|it| &*it.domain));
+            schemes::suits(pool.scheme, &census, map.policy.pieces_share_domains)
+        };
         if !exists(map)
-            && domains(map, pool, &|node| state_of(node) == NodeState::Fit) >= least_domains
+            && are_enough_fit(map)
             && tiers.nodes(map, pool).all(|it| state_of(it.id) != NodeState::Silent)
         {
             add_groups(map, pool, width, disks, &state_of);
         }
         exists(map)
     };
-    let mut staying = domains(map, Pool::bulk(Scheme::Copies), &|_| true);
-    // Wider groups would keep classes that have been apart from ever parting again.
-    if !tiers.are_apart()
-        && map.groups.iter().any(|group| group.for_small_chunks)
-        && map.storage_nodes.iter().any(|node| node.spinning)
-    {
-        staying = staying.min(map.groups.iter().map(|it| it.members.len() + 1).max().unwrap_or(0));
-    }
-    let scheme = if is_coding { scheme_for(staying) } else { Scheme::Copies };
-    if open(map, Pool::bulk(scheme), scheme.pieces(), scheme.pieces() + 1) {
+    let scheme = if is_coding { schemes::best_for(map) } else { Scheme::Copies };
+    if open(map, Pool::bulk(scheme), scheme.pieces()) {
         map.set_scheme(scheme);
     }
     if tiers.are_apart() {
-        open(map, Pool::SMALL, copies, copies);
+        open(map, Pool::SMALL, copies);
     }
 }
 
@@ -148,7 +121,7 @@ pub(super) fn add_groups(
     let wanted = pool.columns_for(nodes.len(), capacity).div_ceil(width);
     let count = map.groups.iter().filter(|group| Pool::of(group) == pool).count();
     if 3 * count < 2 * wanted {
-        let (mut loads, domains) = (Loads::by_count(map, pool, disks, &nodes), Domains::of(map));
-        (count..wanted).try_for_each(|_| loads.add_group(&mut map.groups, width, &domains));
+        let (mut loads, spread) = (Loads::by_count(map, pool, disks, &nodes), Spread::of(map));
+        (count..wanted).try_for_each(|_| loads.add_group(&mut map.groups, width, &spread));
     }
 }

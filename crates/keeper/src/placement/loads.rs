@@ -8,7 +8,7 @@ use keelhaul_model::{Epoch, GroupId, NodeId, Paged};
 
 use super::disks::Disks;
 use super::pools::Pool;
-use crate::domains::Domains;
+use super::spread::Spread;
 use crate::per_node::PerNode;
 
 /// A column moves only if its source would be the heavier even with this much of it handed over. At a
@@ -155,23 +155,23 @@ impl Loads {
     }
 
     /// Adds a group of the lightest takers that are far enough apart, if there are enough. Among
-    /// equals it takes those that have least to do with each other, so that the sources of one node's
-    /// repair are many.
+    /// equals it takes those in the domains that have fewest members, and then those that have least to do
+    /// with each other, so that the sources of one node's repair are many.
     pub(super) fn add_group(
         &mut self,
         groups: &mut Paged<Group>,
         width: usize,
-        domains: &Domains,
+        spread: &Spread,
     ) -> Option<()> {
         let (mut members, mut shared) = (Vec::new(), PerNode::default());
         for _ in 0..width {
             let apart =
-                || self.takers().filter(|&it| domains.has_room(self.pool.scheme, &members, it));
+                || self.takers().filter(|&it| spread.has_room(self.pool.scheme, &members, it));
             let lowest = self.as_taker(apart().next()?);
             let is_as_light =
                 |&node: &NodeId| self.level(node, (MARGIN - 0.5) * self.mean) <= lowest;
-            let next =
-                apart().take_while(is_as_light).take(CANDIDATES).min_by_key(|&it| shared[it])?;
+            let closeness = |&it: &NodeId| (spread.domains.count_beside(it, &members), shared[it]);
+            let next = apart().take_while(is_as_light).take(CANDIDATES).min_by_key(closeness)?;
             self.count_partners(groups, next, &mut shared);
             members.push(next);
         }

@@ -11,12 +11,17 @@ pub(crate) mod model;
 mod moves;
 mod node_state;
 mod pools;
+mod schemes;
+mod spread;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod zone_tests;
 
 pub(crate) use disks::Disks;
-pub(crate) use groups::{CODED, choose_scheme, narrowing, regroup, scheme_for};
+pub(crate) use groups::{choose_scheme, regroup};
 pub use groups::{first_map, recovered_map};
 pub(crate) use moves::{Stall, Stranded, begin_moves, stranded};
 pub(crate) use node_state::NodeState;
-pub(crate) use pools::bulk_domains;
+pub(crate) use pools::bulk_census;
+pub(crate) use schemes::{SCHEMES, narrowing, offer_to_share, scheme_for};

@@ -15,6 +15,7 @@ use super::groups::add_groups;
 use super::loads::{Level, Loads};
 use super::node_state::NodeState;
 use super::pools::{Pool, Tiers};
+use super::spread::Spread;
 use crate::domains::Domains;
 use crate::per_node::PerNode;
 
@@ -110,7 +111,7 @@ pub(crate) fn stranded(
 struct Planner<'a, 'b> {
     map: &'a mut ClusterMap,
     disks: Disks<'b>,
-    domains: Domains,
+    spread: Spread,
     tiers: Tiers,
     ids: Vec<NodeId>,
     states: PerNode<Option<NodeState>>,
@@ -137,7 +138,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         disks: Disks<'b>,
         state_of: impl Fn(NodeId) -> NodeState,
     ) -> Self {
-        let (domains, tiers) = (Domains::of(map), Tiers::of(map));
+        let (spread, tiers) = (Spread::of(map), Tiers::of(map));
         let ids = Vec::from_iter(map.storage_nodes.iter().map(|node| node.id));
         let states: PerNode<_> = ids.iter().map(|&id| (id, Some(state_of(id)))).collect();
         let mut pools = BTreeMap::new();
@@ -161,7 +162,7 @@ impl<'a, 'b> Planner<'a, 'b> {
                 places.into_iter().filter_map(|&it| group.members_of(number).nth(it as usize));
             let newcomers =
                 newcomers.filter(|&it| !(awaits_leavers && disks.holds_half(group, it)));
-            newcomers.for_each(|it| plan.note_incoming(it.node, &domains));
+            newcomers.for_each(|it| plan.note_incoming(it.node, &spread.domains));
             // A move that waits for a sick member is not under way, and must hold up no other.
             let works = |&member: &NodeId| {
                 use NodeState::{Draining, Fit, Recovered};
@@ -174,7 +175,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         let spinning = map.storage_nodes.iter().map(|node| (node.id, node.spinning)).collect();
         let presumed_dead = crate::roster::presumed_dead(map);
         let sources = PerNode::default();
-        Self { map, disks, domains, tiers, ids, states, spinning, presumed_dead, sources, pools }
+        Self { map, disks, spread, tiers, ids, states, spinning, presumed_dead, sources, pools }
     }
 
     fn state(&self, node: NodeId) -> NodeState {
@@ -260,7 +261,7 @@ impl<'a, 'b> Planner<'a, 'b> {
                 return;
             }
             let (group, loads) = (self.group(number), &self.pools[&pool].loads);
-            let givers = group.members.iter().filter(|&&it| self.may_succeed(group, it, node));
+            let givers = group.members.iter().filter(|&&it| self.should_succeed(group, it, node));
             if let Some(&from) = givers.max_by_key(|&&it| loads.as_giver(it))
                 && loads.evens_out(from, node, bytes)
             {
@@ -341,22 +342,31 @@ impl<'a, 'b> Planner<'a, 'b> {
         }
     }
 
-    /// Replaces members that share a failure domain, as they may after the roster has changed a node's
-    /// domain. A group that has all three in one domain takes two moves, one after the other.
+    /// Replaces members that are too close together, as they may be after a repair, or after the roster has
+    /// changed a node's domain. A group that has all three in one domain takes two moves, one after the other.
     fn separate(&mut self, pool: Pool) {
         for number in (0..self.map.groups.len() as u32).map(GroupId) {
             let group = self.group(number);
-            let rank = |node| {
+            if Pool::of(group) != pool || !group.leavers.is_empty() {
+                continue;
+            } else if self.pools[&pool].allowance == 0 {
+                return;
+            }
+            let rank = |&node: &NodeId| {
                 let is_going = matches!(self.state(node), NodeState::Draining | NodeState::Dead);
                 (is_going, self.pools[&pool].loads.as_giver(node))
             };
-            if Pool::of(group) == pool
-                && group.leavers.is_empty()
-                && let Some(from) = self.domains.crowded(group).max_by_key(|&node| rank(node))
-                && self.pools[&pool].allowance > 0
-                && let Some(to) =
-                    self.lightest(number, from).or_else(|| self.successor(number, from))
-            {
+            let swap = match self.spread.domains.crowded(group).max_by_key(rank) {
+                Some(from) => {
+                    let to = self.lightest(number, from).or_else(|| self.successor(number, from));
+                    to.map(|to| (from, to))
+                }
+                None => {
+                    let mut bunched = self.spread.bunched(group).filter(|_| self.is_at_rest(group));
+                    bunched.find_map(|from| Some((from, self.lightest(number, from)?)))
+                }
+            };
+            if let Some((from, to)) = swap {
                 self.replace(number, from, to);
             }
         }
@@ -402,14 +412,17 @@ impl<'a, 'b> Planner<'a, 'b> {
             if ruled_out.len() == TARGETS_TRIED || busy_at.is_some_and(|it| loads.as_giver(to) > it)
             {
                 break;
-            } else if to == from || ruled_out.contains(&self.domains.get(to)) {
+            } else if to == from || ruled_out.contains(&self.spread.domains.get(to)) {
                 continue;
             }
             let mut fitting = movable.clone();
-            fitting.retain(|&number| self.may_succeed(self.group(number), from, to));
-            if fitting.is_empty() && self.domains.limit(pool.scheme) == 1 {
-                ruled_out.push(self.domains.get(to));
+            fitting.retain(|&number| {
+                self.spread.domain_has_room(pool.scheme, others(self.group(number), from), to)
+            });
+            if fitting.is_empty() {
+                ruled_out.push(self.spread.domains.get(to));
             }
+            fitting.retain(|&number| self.should_succeed(self.group(number), from, to));
             let bytes = |number| self.disks.column_bytes(number);
             fitting.retain(|&it| helps(to, bytes(it)) && self.disks.has_room(to, bytes(it)));
             if fitting.is_empty() {
@@ -449,20 +462,25 @@ impl<'a, 'b> Planner<'a, 'b> {
     }
 
     fn may_succeed(&self, group: &Group, member: NodeId, node: NodeId) -> bool {
-        let others = group.members.iter().filter(|&&other| other != member);
-        node != member && self.domains.has_room(group.scheme(), others, node)
+        node != member && self.spread.domains.has_room(group.scheme(), others(group, member), node)
+    }
+
+    /// Whether it would also be as far from the others as it should be.
+    fn should_succeed(&self, group: &Group, member: NodeId, node: NodeId) -> bool {
+        node != member && self.spread.has_room(group.scheme(), others(group, member), node)
     }
 
     /// The lightest fit node of the group's class that can take the place of `member`.
     fn lightest(&self, number: GroupId, member: NodeId) -> Option<NodeId> {
         let (group, bytes) = (self.group(number), self.disks.column_bytes(number));
         let mut takers = self.pools[&Pool::of(group)].loads.takers();
-        takers.find(|&it| self.may_succeed(group, member, it) && self.disks.has_room(it, bytes))
+        takers.find(|&it| self.should_succeed(group, member, it) && self.disks.has_room(it, bytes))
     }
 
     /// The node that can soonest take the place of `member`: the one with the fewest columns on their
     /// way to it, for its size, then one that is no source, and then with the fewest on their way to its
-    /// failure domain. If no fit node of the group's class has room, another will do.
+    /// failure domain. If no fit node of the group's class, far enough from the other members, has room,
+    /// another will do.
     fn successor(&self, number: GroupId, member: NodeId) -> Option<NodeId> {
         let (group, bytes) = (self.group(number), self.disks.column_bytes(number));
         let (pool, mut best) = (Pool::of(group), None);
@@ -473,10 +491,10 @@ impl<'a, 'b> Planner<'a, 'b> {
             };
             let suits = self.tiers.suits(pool, self.spinning[node]);
             let rank = (
-                (health, !suits),
+                (health, !suits, !self.should_succeed(group, member, node)),
                 loads.count_level(node, incoming[node]),
                 self.sources[node] > 0,
-                self.domains.get(node).map(|domain| incoming_by_domain[domain]),
+                self.spread.domains.get(node).map(|domain| incoming_by_domain[domain]),
                 loads.as_taker(node),
             );
             if best.is_none_or(|(best, _)| rank < best)
@@ -505,7 +523,7 @@ impl<'a, 'b> Planner<'a, 'b> {
         self.disks.hand_over(group, holder, newcomer);
         plan.loads.leave(leaver, number, bytes);
         plan.loads.join(newcomer, number, bytes);
-        plan.note_incoming(newcomer, &self.domains);
+        plan.note_incoming(newcomer, &self.spread.domains);
         plan.allowance = plan.allowance.saturating_sub(usize::from(group.leavers.is_empty()));
 
         // A newcomer that left another position of a coded group is still the leaver of that one.
@@ -517,6 +535,10 @@ impl<'a, 'b> Planner<'a, 'b> {
         group.members[place] = newcomer;
         group.epoch = group.epoch.next();
     }
+}
+
+fn others(group: &Group, member: NodeId) -> impl Iterator<Item = &NodeId> + Clone {
+    group.members.iter().filter(move |&&other| other != member)
 }
 
 impl Plan {

@@ -1,9 +1,11 @@
 //! The kinds of group, how many of each a cluster has, and which class of disk keeps them.
 
-use std::collections::HashSet;
+use std::collections::BTreeSet;
 
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Group, StorageNode};
+
+use crate::domains::Census;
 
 /// How many groups of each pool a node of average size is in, at the least. With more, a dead node's
 /// work spreads over more survivors and a new node gets a fairer share; with fewer, maps and digests
@@ -56,12 +58,17 @@ pub(super) struct Tiers {
 
 impl Tiers {
     pub(super) fn of(map: &ClusterMap) -> Self {
-        let staying = map.storage_nodes.iter().filter(|node| !node.draining);
-        let [solid, spinning, _] = count_domains(staying.map(|it| (&*it.domain, it.spinning)));
-        let widest = map.groups.iter().map(|it| it.members.len()).max().unwrap_or(0);
+        let census = |is_spinning| {
+            let nodes =
+                map.storage_nodes.iter().filter(|it| !it.draining && it.spinning == is_spinning);
+            Census::of(nodes.map(|it| &*it.domain))
+        };
+        let (solid, spinning) = (census(false).places(1), census(true));
         // Bulk must not pour onto the last solid-state disks because the others have been removed.
         let has_small = map.groups.iter().any(|group| group.for_small_chunks);
-        let are_apart = suffice(if has_small { LEAST_DOMAINS } else { solid }, spinning, widest);
+        let schemes = BTreeSet::from_iter(map.groups.iter().map(Group::scheme));
+        let are_apart = (has_small || solid >= LEAST_DOMAINS)
+            && can_keep(&spinning, schemes, map.policy.pieces_share_domains);
         Self { are_apart, has_solid_state: solid > 0 }
     }
 
@@ -83,26 +90,21 @@ impl Tiers {
     }
 }
 
-/// How many failure domains would keep large chunks, given each node's domain and whether it spins,
-/// and the members of the `widest` group.
-pub(crate) fn bulk_domains<'a>(
-    nodes: impl Iterator<Item = (&'a str, bool)>,
-    widest: usize,
-) -> usize {
-    let [solid, spinning, all] = count_domains(nodes);
-    if suffice(solid, spinning, widest) { spinning } else { all }
+/// The nodes that would keep large chunks beside groups of `scheme`, given each node's domain and whether
+/// it spins.
+pub(crate) fn bulk_census<'a>(
+    nodes: impl Iterator<Item = (&'a str, bool)> + Clone,
+    scheme: Scheme,
+    may_share: bool,
+) -> Census {
+    let class = |spins| Census::of(nodes.clone().filter(|it| it.1 == spins).map(|it| it.0));
+    let are_apart =
+        class(false).places(1) >= LEAST_DOMAINS && can_keep(&class(true), [scheme], may_share);
+    if are_apart { class(true) } else { Census::of(nodes.map(|it| it.0)) }
 }
 
-fn suffice(solid_domains: usize, spinning_domains: usize, widest: usize) -> bool {
-    solid_domains >= LEAST_DOMAINS && spinning_domains >= widest.max(LEAST_DOMAINS)
-}
-
-/// Those with solid-state disks, with spinning ones, and with any.
-fn count_domains<'a>(nodes: impl Iterator<Item = (&'a str, bool)>) -> [usize; 3] {
-    let mut domains: [HashSet<_>; 3] = Default::default();
-    for (domain, is_spinning) in nodes {
-        domains[usize::from(is_spinning)].insert(domain);
-        domains[2].insert(domain);
-    }
-    domains.map(|it| it.len())
+/// Whether these nodes alone can hold three copies, and a group of each of `schemes`.
+fn can_keep(census: &Census, schemes: impl IntoIterator<Item = Scheme>, may_share: bool) -> bool {
+    let fits = |it: Scheme| census.places(it.most_in_a_domain(may_share)) >= it.pieces();
+    census.places(1) >= LEAST_DOMAINS && schemes.into_iter().all(fits)
 }

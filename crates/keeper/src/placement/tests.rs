@@ -11,11 +11,15 @@ use crate::domains::Domains;
 use crate::roster::tests::roster;
 
 // The disks of these tests are empty, and of one size. Those in `model` are not.
-fn begin_moves(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> NodeState) {
+pub(super) fn begin_moves(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> NodeState) {
     super::begin_moves(map, Disks::default(), &[], state_of);
 }
 
-fn choose_scheme(map: &mut ClusterMap, is_coding: bool, state_of: impl Fn(NodeId) -> NodeState) {
+pub(super) fn choose_scheme(
+    map: &mut ClusterMap,
+    is_coding: bool,
+    state_of: impl Fn(NodeId) -> NodeState,
+) {
     super::choose_scheme(map, is_coding, &Disks::default(), state_of);
 }
 
@@ -37,7 +41,7 @@ fn loads_of(map: &ClusterMap, scheme: Scheme, width: usize) -> Vec<usize> {
 }
 
 /// Begins and finishes moves until none is due, and counts them.
-fn settle(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> NodeState + Copy) -> usize {
+pub(super) fn settle(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> NodeState + Copy) -> usize {
     let mut moves = 0;
     loop {
         let before = map.clone();
@@ -52,7 +56,7 @@ fn settle(map: &mut ClusterMap, state_of: impl Fn(NodeId) -> NodeState + Copy) -
     }
 }
 
-fn only(node: NodeId, state_of: NodeState) -> impl Fn(NodeId) -> NodeState + Copy {
+pub(super) fn only(node: NodeId, state_of: NodeState) -> impl Fn(NodeId) -> NodeState + Copy {
     move |id| if id == node { state_of } else { NodeState::Fit }
 }
 

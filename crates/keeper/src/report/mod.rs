@@ -5,6 +5,7 @@
 //! the request arrived. That also lets a standby answer as well as the leader. The audit's findings
 //! are older, so they count only while the storage nodes are the processes that it audited.
 
+mod advice;
 mod agreement;
 mod capacity;
 mod client_nodes;
@@ -115,7 +116,6 @@ async fn make_now(keeper: &Keeper) -> (Report, Vec<String>) {
     changes.extend(agreement::refused_move(keeper, &shards).await);
     changes.extend(standings.changes(&map));
     let archive = standings.archive(&survey);
-    let fullest = survey.fullest();
     let (percent_full, capacity) = capacity::of(&survey);
     let may_stop_a_domain = problems.is_empty();
     // A snapshot that is awaited forbids the replacement of a disk, though not a stop.
@@ -129,22 +129,20 @@ async fn make_now(keeper: &Keeper) -> (Report, Vec<String>) {
         collection_held: map.keeper.restored.is_some() || standings.any_is_stopped(),
         problems,
         warnings,
-        chunks: fullest.iter().map(|digest| digest.chunks).sum(),
-        bytes: fullest.iter().map(|digest| digest.bytes).sum(),
+        advice: advice::all(&map, &keeper.config),
         usage: usage::read(keeper, &map, &shards).await,
         mirrors: read_mirrors(keeper, &shards).await,
         archive,
         percent_full,
         capacity,
         work,
-        coded_bytes: fullest.iter().filter(|it| it.column.is_coded()).map(|it| it.bytes).sum(),
         changes,
         obstacles: obstacles::all(keeper, &survey, &standings).await,
         audit_is_due: !survey.unaudited_events(&map).is_empty(),
         reported_by: keeper.node.name().to_owned(),
         shards,
         nodes,
-        ..of_map(&map)
+        ..of_disks(&survey)
     };
     upgrade::add_to(&mut report, &map);
     (report, awaited)
@@ -153,6 +151,21 @@ async fn make_now(keeper: &Keeper) -> (Report, Vec<String>) {
 fn drains_that_await_snapshots(survey: &Survey) -> impl Iterator<Item = String> {
     let owing = survey.leavers_with_archive(&survey.map).into_iter();
     owing.map(|it| format!("{} waits for new snapshots of the catalog", it.name))
+}
+
+/// The part of a report that the map and the storage nodes' counts give.
+fn of_disks(survey: &Survey) -> Report {
+    let fullest = survey.fullest();
+    let bytes = fullest.iter().map(|digest| digest.bytes).sum();
+    let stored_bytes = survey.statuses.values().flatten().map(|it| it.live_bytes).sum();
+    Report {
+        chunks: fullest.iter().map(|digest| digest.chunks).sum(),
+        bytes,
+        coded_bytes: fullest.iter().filter(|it| it.column.is_coded()).map(|it| it.bytes).sum(),
+        stored_bytes,
+        overhead: (bytes > 0).then(|| (100.0 * stored_bytes as f64 / bytes as f64).round() / 100.0),
+        ..of_map(&survey.map)
+    }
 }
 
 /// The part of a report that the map alone gives.
@@ -164,6 +177,7 @@ fn of_map(map: &ClusterMap) -> Report {
         unreachable_objects: listed(&map.keeper.unreachable_objects),
         copies: map.groups.first().map_or(0, |group| group.members.len()),
         scheme: map.scheme().to_string(),
+        pieces_share_domains: map.policy.pieces_share_domains,
         groups: map.groups.len(),
         moving_groups: map.groups.iter().filter(|group| !group.leavers.is_empty()).count(),
         map_epoch: map.epoch,

@@ -54,10 +54,11 @@ fn of_disks(survey: &Survey) -> Vec<Warning> {
     warnings
 }
 
-/// Groups are never removed, so the widest shows what the cluster could once do.
+/// Groups are never removed, so the best of them shows what the cluster could once do.
 fn of_coding(map: &ClusterMap) -> Option<Warning> {
-    let widest = map.groups.iter().map(|group| group.scheme()).max_by_key(|it| it.pieces())?;
-    let message = placement::narrowing(widest, map.scheme())?;
+    let has_groups = |it: &_| map.groups.iter().any(|group| group.scheme() == *it);
+    let best = placement::SCHEMES.into_iter().find(has_groups)?;
+    let message = placement::narrowing(best, map.scheme(), map.policy.pieces_share_domains)?;
     Some(Warning { kind: WarningKind::NarrowerCoding, node: None, message })
 }
 

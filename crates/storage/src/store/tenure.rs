@@ -48,7 +48,11 @@ impl Store {
 
     pub(crate) fn account(&self) -> Account {
         let core = &self.core;
-        let columns = core.index.read().columns().into_iter().map(|column| column.0).collect();
+        let (columns, schemes) = {
+            let index = core.index.read();
+            let scheme = |column| Some(i32::from(index.page(column, None, 1).pop()?.role.scheme()));
+            index.columns().into_iter().filter_map(|it| Some((it.0, scheme(it)?))).unzip()
+        };
         let recorded = core.superblock.lock().min_epochs().into_values().max();
         let epoch = recorded.max(core.epochs.map_epoch()).unwrap_or_default().0;
         let name = core.superblock.lock().node_name.clone();
@@ -57,6 +61,7 @@ impl Store {
             tenure: self.tenure(),
             notes: core.notes.without_entries(),
             columns,
+            schemes,
             epoch,
             ..Account::default()
         }

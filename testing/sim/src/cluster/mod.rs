@@ -37,6 +37,7 @@ mod trace;
 mod upgrade;
 mod verdict;
 mod world;
+mod zones;
 
 use keelhaul_sim::model::Feature;
 
@@ -72,6 +73,9 @@ pub(crate) struct Focus {
     /// Has each client also use mounts, jobs and a notifier, and leaves out the rollbacks.
     #[arg(long)]
     with_folders: bool,
+    /// Has twelve storage nodes in three, four or six failure domains, which their pieces share.
+    #[arg(long)]
+    in_zones: bool,
 }
 
 impl Focus {
@@ -90,6 +94,7 @@ impl Focus {
         rollbacks
             .or(model)
             .or(self.with_folders.then_some("--with-folders"))
+            .or(self.in_zones.then_some("--in-zones"))
             .or(self.only_grey.then_some("--only-grey"))
             .or(self.only_rules.then_some("--only-rules"))
             .or(self.only_restarts.then_some("--only-restarts"))
@@ -109,9 +114,8 @@ pub(crate) fn run(seed: u64, focus: Focus, trace: Option<tracing::Level>) -> ! {
         verdict::end(Some((Check::NoPanic, panic.to_string())));
     }));
 
-    let plan = Plan::draw(seed);
     // A thread begins with 1 KiB at most.
-    let plan = Box::new(plan.with(focus));
+    let plan = Box::new(Plan::draw(seed, focus));
     network::install(plan.network);
     let scheduling_delay = plan.scheduling_delay;
     let direct = move || {
@@ -136,6 +140,8 @@ pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
         return restarts::EVENTS.map(String::from).into();
     } else if focus.with_folders {
         return load::FOLDER_EVENTS.map(String::from).into();
+    } else if focus.in_zones {
+        return zones::EVENTS.map(String::from).into();
     } else if focus.only_grey {
         return load::RACES.map(String::from).into();
     } else if focus.only_rules {

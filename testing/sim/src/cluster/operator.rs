@@ -17,6 +17,7 @@ use super::servers::CLUSTER_ID;
 use super::trace::LOSS;
 use super::verdict::{Check, count, has_counted, require};
 use super::world::World;
+use super::zones;
 use crate::kernel;
 
 /// Of the operator's own machine.
@@ -198,6 +199,12 @@ impl<'a> Operator<'a> {
         }
         tracing::info!("CHANGE {change:?}");
         count(change.counted_as());
+        self.apply().await;
+        true
+    }
+
+    /// Returns once a keeper has the roster as it is now.
+    pub(super) async fn apply(&self) {
         self.world.revise_roster();
         let deadline = Instant::now() + 2 * PATIENCE;
         while let Err(error) = self.try_apply().await {
@@ -205,7 +212,6 @@ impl<'a> Operator<'a> {
             require!(may_yet, Check::Recovery, "the roster cannot be applied: {error}");
             sleep(POLL).await;
         }
-        true
     }
 
     pub(super) async fn try_apply(&self) -> keelhaul_client::Result<()> {
@@ -221,7 +227,16 @@ impl<'a> Operator<'a> {
         // A shard's number is free again only once its old members have gone.
         let are_all_listed =
             world.with_role(Some(Role::Catalog)).iter().all(|it| world.is_listed(it));
+        let largest_zone = zones::by_size(&roster, world.plan.zones).pop().map(|(_, zone)| zone);
         match change {
+            Change::AddStorage if world.plan.zones > 0 => world.add(Role::Storage),
+            Change::RemoveStorage
+                if largest_zone.is_some() && roster.storage.len() > zones::STORAGE_NODES =>
+            {
+                let mut names = Vec::from_iter(roster.storage.keys());
+                names.retain(|it| Some(&roster.storage[*it].domain) == largest_zone.as_ref());
+                world.roster.borrow_mut().storage.remove(kernel::pick(&names));
+            }
             Change::AddStorage if !has_racks && roster.copies > 1 => {
                 world.add(Role::Storage);
                 self.most_storage_nodes.set(most.max(roster.storage.len() + 1));

@@ -11,7 +11,7 @@ use super::Focus;
 use super::ending::Hindrance;
 use super::faults::Kind;
 use super::load::Neighbour;
-use super::network;
+use super::{network, zones};
 
 #[derive(Debug)]
 pub(super) struct Plan {
@@ -32,6 +32,10 @@ pub(super) struct Plan {
     pub(super) has_classes: bool,
     /// Whether it is upgraded to the next level among the faults.
     pub(super) upgrades: bool,
+    /// So many failure domains have all the storage nodes. With none, each node is one.
+    pub(super) zones: usize,
+    /// Whether a cluster that begins without sharing its zones is later restored from a backup of that time.
+    pub(super) restores_before_sharing: bool,
     /// Those that meet in a history of the model.
     pub(super) features: Features,
     pub(super) focus: Focus,
@@ -55,6 +59,7 @@ pub(super) struct Settings {
     pub(super) threads: usize,
     pub(super) tls_records: RecordLayer,
     pub(super) paces_bulk: bool,
+    pub(super) share_domains: bool,
     pub(super) gateway_memory_mib: u64,
     /// Half of all histories have none, so that it hides no loss.
     pub(super) cache_mib: Option<u64>,
@@ -116,7 +121,7 @@ pub(super) struct Faults {
 }
 
 impl Plan {
-    pub(super) fn draw(seed: u64) -> Self {
+    pub(super) fn draw(seed: u64, focus: Focus) -> Self {
         let dice = &mut Dice(Rng::with_seed(seed));
         let storage_nodes = dice.pick(&[1, 3, 3, 3, 4, 4, 4, 5, 6, 7, 7, 7, 8, 10]);
         let mut plan = Self {
@@ -163,6 +168,8 @@ impl Plan {
             has_mixed_sizes: dice.0.bool(),
             has_classes: dice.0.f64() < 0.2,
             upgrades: seed % 3 == 2,
+            zones: 0,
+            restores_before_sharing: false,
             features: Features::new(),
             focus: Focus::default(),
         };
@@ -172,10 +179,24 @@ impl Plan {
         plan.settings.share_after = dice.millis(&[0, 0, 1000]);
         plan.settings.balance_every = dice.millis(&[2000, 300_000]);
         plan.settings.paces_bulk = dice.0.bool();
-        plan
+        if focus.in_zones {
+            plan.put_in_zones(dice);
+        }
+        plan.with(focus)
     }
 
-    pub(super) fn with(mut self, focus: Focus) -> Self {
+    fn put_in_zones(&mut self, dice: &mut Dice) {
+        self.zones = dice.pick(&[3, 3, 3, 4, 6]);
+        (self.size.storage_nodes, self.has_classes) = (zones::STORAGE_NODES, false);
+        self.faults.outage_chance = self.faults.outage_chance.max(0.3);
+        self.settings.share_domains = dice.0.f64() < 0.7;
+        self.restores_before_sharing = !self.settings.share_domains && dice.0.bool();
+        if self.restores_before_sharing {
+            self.rollbacks = 0;
+        }
+    }
+
+    fn with(mut self, focus: Focus) -> Self {
         self.focus = focus;
         if focus.only_restarts {
             // A gateway that has a choice avoids a node that lags, so only three nodes save chunks short.
@@ -229,6 +250,7 @@ impl Settings {
                 RecordLayer::Rustls,
             ]),
             paces_bulk: false,
+            share_domains: true,
             gateway_memory_mib: dice.pick(&[32, 32, 256]),
             cache_mib: Some(0),
             storage_memory_mib: dice.pick(&[32, 256]),

@@ -20,7 +20,7 @@ use super::operator::{self, Change, Operator, PATIENCE};
 use super::siege::Siege;
 use super::verdict::{Check, count, require};
 use super::world::World;
-use super::{grey, restarts, rollback, upgrade};
+use super::{grey, restarts, rollback, upgrade, zones};
 use crate::kernel;
 
 /// How soon the service manager starts a process that has ended.
@@ -64,13 +64,7 @@ struct Scenario<'a> {
 impl Scenario<'_> {
     async fn play(&self) {
         let Self { world, operator } = self;
-        operator.await_healthy().await;
-        load::make_buckets(&operator.client()).await;
-        ledger::set_rules(&operator.client(), load::TENANT).await;
-        for number in 0..world.plan.load.clients {
-            let config = world.client_config(load::TENANT, format!("client-{number}"));
-            world.add_client(Program::Client(Application::new(number, config, &world.plan).into()));
-        }
+        self.begin().await;
         let far_client = world.with_role(None)[0].ip;
         *network().link(far_client) = world.plan.bad_link.unwrap_or_default();
         let mut has_damage = false;
@@ -114,7 +108,10 @@ impl Scenario<'_> {
         require!(lost.is_none(), Check::NoLoss, "{lost:?}");
         ledger::await_expiry(&operator.client()).await;
         ledger::recount(&ledger::connect(world).await).await;
-        self.check_one_rack_has_everything().await;
+        match world.plan.zones {
+            0 => self.check_one_rack_has_everything().await,
+            _ => zones::check_one_and_a_disk_may_go(world, operator).await,
+        }
         if absence::suits(world) && kernel::chance(0.6) {
             self.await_repair(has_damage).await;
             absence::play(world, operator).await;
@@ -133,6 +130,21 @@ impl Scenario<'_> {
             Ending { world, operator }.check_disaster_is_reported().await;
         } else {
             Ending { world, operator }.check_garbage_goes().await;
+        }
+    }
+
+    /// Makes the buckets, and starts the clients.
+    async fn begin(&self) {
+        let Self { world, operator } = self;
+        operator.await_healthy().await;
+        if !world.plan.settings.share_domains {
+            Box::pin(zones::begin_to_share(world, operator)).await;
+        }
+        load::make_buckets(&operator.client()).await;
+        ledger::set_rules(&operator.client(), load::TENANT).await;
+        for number in 0..world.plan.load.clients {
+            let config = world.client_config(load::TENANT, format!("client-{number}"));
+            world.add_client(Program::Client(Application::new(number, config, &world.plan).into()));
         }
     }
 
@@ -177,7 +189,7 @@ impl Scenario<'_> {
             self.await_repair(has_damage).await;
             operator.await_settled().await;
             if kernel::chance(0.4) {
-                rollback::restore_backup(world, operator).await;
+                rollback::restore_backup(world, operator, async {}).await;
             } else if !rollback::play(world, operator).await {
                 return;
             }
@@ -215,11 +227,13 @@ impl Scenario<'_> {
             if is_outage {
                 // Some stripes are saved before it, and some are on their way when it begins.
                 load::put_large_objects(&self.operator.client()).await;
-                join(
-                    load::put_large_objects(&self.operator.client()),
-                    faults::outage(self.world, time),
-                )
-                .await;
+                let outage = async {
+                    match self.world.plan.zones {
+                        0 => faults::outage(self.world, time).await,
+                        _ => zones::outage(self.world, time).await,
+                    }
+                };
+                join(load::put_large_objects(&self.operator.client()), outage).await;
             } else if kernel::chance(0.15) {
                 join(faults::wrong_clocks(self.world, time), faults::storm(self.world)).await;
             } else {

@@ -156,6 +156,7 @@ fn keeper(
         catalog,
         roster: roster.clone(),
         erasure_coding: true,
+        share_domains: settings.share_domains,
         grace: Time(settings.grace),
         dead_after: Time(settings.dead_after),
         abandon_after: Time(settings.abandon_after),

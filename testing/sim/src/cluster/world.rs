@@ -15,6 +15,7 @@ use super::disk::{CatalogDisk, Device, Disk, StorageDisk};
 use super::machine::{Machine, Program};
 use super::plan::Plan;
 use super::servers::Server;
+use super::zones;
 
 pub(super) struct World {
     pub(super) plan: Plan,
@@ -87,7 +88,7 @@ impl World {
             || roster.shards.iter().any(|members| members.contains(&address))
     }
 
-    /// Adds a server to the roster. A storage node gets a failure domain of its own.
+    /// Adds a server to the roster. A storage node gets a failure domain of its own, or the smallest zone.
     pub(super) fn add(&self, role: Role) {
         self.install(&self.enrol(role));
     }
@@ -169,7 +170,8 @@ impl World {
             Role::Gateway => drop(roster.gateways.insert(name, address)),
             Role::Keeper => drop(roster.keepers.insert(name, address)),
             Role::Storage => {
-                let domain = name.clone();
+                let smallest = zones::by_size(&roster, self.plan.zones).into_iter().next();
+                let domain = smallest.map_or(name.clone(), |(_, zone)| zone);
                 let spins = self.plan.has_classes && roster.storage.len() >= 3;
                 let class = if spins { Class::Hdd } else { Class::Ssd };
                 roster.storage.insert(name, Storage { address, domain, drain: false, class });

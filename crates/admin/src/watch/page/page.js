@@ -107,6 +107,7 @@ function drawSummary({ cluster, total, now, hot_names, findings }) {
     "Nodes up": `${nodes.filter((node) => node.up).length} of ${nodes.length}`,
     "Capacity used": `${bytes(sum(nodes, (node) => node.used_bytes ?? 0))} of ${bytes(sum(nodes, (node) => node.capacity_bytes ?? 0))}`,
     "Large uploads kept as": cluster.scheme,
+    "Bytes on disk for each byte": cluster.overhead?.toFixed(2) ?? "-",
     "Erasure-coded": `${bytes(cluster.coded_bytes)} of ${bytes(cluster.bytes)}`,
     "Archive of the catalog": bytes(cluster.archive.bytes),
     "Chunks to repair": whole(cluster.under_replicated_chunks),

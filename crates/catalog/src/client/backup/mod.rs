@@ -285,6 +285,7 @@ impl<R> Backup<R> {
             Ok(())
         })?;
         self.buckets.heed(&later.buckets);
+        self.map.policy.pieces_share_domains |= later.map.policy.pieces_share_domains;
         let revocations = &mut self.map.policy.revocations;
         revocations.retain(|it| !later.map.policy.revocations.contains(it));
         revocations.extend(later.map.policy.revocations.iter().cloned());

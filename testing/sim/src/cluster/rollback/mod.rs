@@ -63,11 +63,17 @@ pub(super) async fn play(world: &World, operator: &Operator<'_>) -> bool {
     }
 }
 
-/// Takes a backup of a healthy cluster that nobody writes to, and restores it. Nothing may change.
-pub(super) async fn restore_backup(world: &World, operator: &Operator<'_>) {
+/// Takes a backup of a healthy cluster that nobody writes to, and restores it. Only what is done `meanwhile`
+/// may be lost.
+pub(super) async fn restore_backup(
+    world: &World,
+    operator: &Operator<'_>,
+    meanwhile: impl Future<Output = ()>,
+) {
     let (rollbacks, mut backup) = (Rollbacks::new(world, operator).await, Vec::new());
     let taken = ledger::connect(world).await.back_up(&mut backup).await;
     require!(taken.is_ok(), Check::Recovery, "a healthy cluster has no backup: {taken:?}");
+    meanwhile.await;
     rollbacks.recover_from(Some(backup), None, &[]).await;
     count("rollback: a backup was restored");
     operator.await_settled().await;

@@ -1,0 +1,53 @@
+# A failure domain may hold one piece fewer than the parity
+
+Pieces of one chunk may share a failure domain, so that three domains code as 5+4 and six as 6+3. A chunk survives any domain, and then a
+disk. New clusters do this, and an older one does once its operator says so.
+
+**Status:** in force. [The design](../docs/design/coding.md#shared-domains) describes it.
+
+## The problem
+
+A cluster could survive a zone, or code its objects, but not both. Three zones of four machines of two disks:
+
+| A domain is | Bytes on disk for each byte | With a zone down |
+|---|---|---|
+| A zone | 3.00 | Everything works. |
+| A machine | 1.52 | 26 to 30 of 120 large objects, and 4 of 240 small ones, cannot be read. The status had been healthy. |
+
+Three to six machines paid three times too, however many disks they had.
+
+## The options
+
+| Option | For | Against |
+|---|---|---|
+| A domain holds as many as the parity: 6+3 in three zones | 1.5 times | A chunk is saved one piece short, and a zone's loss then loses it. To wait for every piece would let one slow disk delay each write. Without a zone, nothing is left to spare. |
+| The same, with a quorum that knows of domains | As above, when all are up | The seal, the group audit and the end of a move would each need a second rule. |
+| **One fewer than the parity: 5+4** | 1.8 times. No quorum changes. Nine pieces, like 6+3, so no bound on memory changes. | A new scheme |
+| 7+5, four in a zone | 1.71 times | Twelve requests for a stripe, seven reads for a decoded one, and five disks in each zone. |
+| A tree of domains | It could say "a zone, and then a rack". | Every rule that counts domains changes. Machines can be told by their hosts. |
+
+## Two limits
+
+The first draft had one limit for a domain: the fewest pieces with which a group still fits without any one. A cluster of 6+3 that grew
+from nine domains to ten would then have become unhealthy, and forbidden restarts, for as long as petabytes took to move apart, although
+nothing was at risk. So health goes by what a domain *may* hold, and placement by what it *should*. That also lets repair double up
+when two of ten domains are dead, where it used to wait.
+
+The limit for a machine is of the second kind. It follows the machine's share of its domain's disks, since with one piece each, a zone
+of one large machine and two small ones would be full when the small ones were.
+
+## What else met placement
+
+| | |
+|---|---|
+| Classes | They were kept apart only with a domain of spinning disks for each piece. In three zones, bulk would have poured onto the solid-state disks. |
+| Evening out | It ruled out a whole domain at once only where the limit was one. Otherwise it tried every lighter node for every heavy one. |
+| `recover` | It guessed a lost group's scheme from its highest position. Every piece's record had named the scheme all along, so nodes now tell it, and no record changed. |
+| Quorums, the group audit, the end of a move | They count seats, and needed nothing. 5+4 bears three seats in doubt, which is one zone. |
+| Witnesses | A list has four nodes in each of three zones, so a zone and a disk leave two domains. |
+| Hedged writes | They are only of small chunks, which are copies. |
+
+## Why it cannot be undone
+
+Groups never go, so after a change back the cluster would have to judge groups of one scheme by two rules. `erasure_coding = false` already
+makes new uploads copies.
