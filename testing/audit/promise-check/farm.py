@@ -27,7 +27,10 @@ LAYOUTS = {  # machines, shards, members in each shard
     "wide": (11, 3, 5),
     "three": (3, 1, 3),
     "crowded": (3, 1, 5),
+    "zones": (3, 2, 3),
+    "racks": (6, 2, 5),
 }
+DISKS = {"zones": 4, "racks": 2}  # Of each machine, which then stands for a zone or a rack.
 GRACE_S, DEAD_AFTER_S = 10, 6
 CLIENT_TIMEOUT = "10s"  # Of the project's own clients. Some faults last longer, so that they cannot be waited out.
 SETTINGS = {
@@ -264,7 +267,9 @@ class Farm:
 
     def lay_out(self, layout):
         self.machines, shards, self.members = LAYOUTS[layout]
-        plan = {f"storage-{n}": n for n in range(self.machines)}
+        plan = {
+            f"storage-{n}": n % self.machines for n in range(self.machines * DISKS.get(layout, 1))
+        }
         plan |= {f"gateway-{n}": n * 2 % self.machines for n in range(3)}
         plan |= {
             f"{role}-{n}": (n * 2 + 1) % self.machines

@@ -183,7 +183,7 @@ class Nemesis:
 
     def await_repair(self, node):
         """A storage node that stays out of service must have its chunks copied elsewhere."""
-        if node.role != "storage" or self.farm.machines < 4:
+        if node.role != "storage" or len(self.farm.all("storage")) < 4:
             return self.hold(3, 8)
         report = {}
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import random
 import signal
@@ -11,7 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from farm import GRACE_S, shell, until
+from farm import GRACE_S, inline, shell, until
 from faults import fault
 from notes import leader_of, peers_of, start_all
 from overrides import apart
@@ -233,3 +234,57 @@ def calls_beside_a_gateway_that_half_works(nemesis: Any) -> None:
     cut = ", ".join(f"{gateway.ip} . {it.ip}" for it in farm.all("storage", "catalog"))
     run_job(nemesis, "outrun_a_gateway", 497, FAULT=f"add element ip rig cut {{ {cut} }}")
     farm.mend()
+
+
+def run_bench(nemesis: Any, seconds: int) -> dict[str, Any]:
+    """Uploads and downloads of 4 MB that never rest, beside small calls. It gives each class's report."""
+
+    def keys(name: str, count: int, size: str) -> dict[str, Any]:
+        return {"name": name, "count": count, "popularity": "uniform", "size": {"fixed": size}}
+
+    def kind(op: str, of: str, **more: float) -> dict[str, Any]:
+        return {"name": f"{of}-{op}", "keys": of, "op": op, "streams": 4} | more
+
+    farm, bulk = nemesis.farm, [kind("put", "large"), kind("get", "large")]
+    workload = {"name": "full", "seed": 1, "warmup": "3s", "duration": f"{seconds}s", "clients": 3}
+    workload["connections_per_client"] = 3
+    workload["keys"] = [
+        it | {"prefill": True} for it in (keys("small", 200, "4KB"), keys("large", 24, "4MB"))
+    ]
+    workload["class"] = [*bulk, kind("get", "small", rate=3.0), kind("put", "small", rate=1.0)]
+    (path := farm.root / "full.toml").write_text(
+        "".join(f"{key} = {inline(it)}\n" for key, it in workload.items())
+    )
+    report = farm.root / "full.json"
+    flags = ["--json", report, "--config", nemesis.scene["config"]]
+    flags += ["--no-prefill"] * report.exists()
+    subprocess.run([farm.program, "bench", path, *flags], capture_output=True, check=False)
+    return dict(json.loads(report.read_text())["classes"])
+
+
+@apart(141, 518)
+def bulk_that_fills_the_links(nemesis: Any) -> None:
+    """Each gateway has 50 Mbit/s. An upload leaves it up to three times, and a download once."""
+    farm, gateways = nemesis.farm, nemesis.farm.all("gateway")
+    run_bench(nemesis, 1)
+    for steps in ([], [stutter(farm.all("storage", "catalog", "gateway"))]):
+        with narrow(gateways, "50mbit"), again_and_again(*steps):
+            classes = run_bench(nemesis, seconds := 30)
+        bad = {
+            name: it.get("reasons") for name, it in classes.items() if it["errors"] + it["wrong"]
+        }
+        nemesis.claim([141, 518], not bad, f"calls have failed: {bad}")
+        up, down = (
+            sum(it["bytes"] for it in classes[name]["seconds"]) / seconds / len(gateways) / 6.25e6
+            for name in ("large-put", "large-get")
+        )
+        times = sorted(
+            us / 1000
+            for second in classes["small-get"]["seconds"]
+            for us, count in second["latency_us"]
+            for _ in range(count)
+        )
+        median, p99 = times[len(times) // 2], times[len(times) * 99 // 100]
+        what = f"uploads had {up:.0%} of the links and downloads {down:.0%}; gets took {median:.0f} ms, and their p99 {p99:.0f}"
+        print(f"  {what}")
+        nemesis.claim([518], min(up, down) > 0.04 and median < 100, what)

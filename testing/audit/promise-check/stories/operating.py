@@ -62,7 +62,7 @@ def count_what_gateways_do(it: Teller, nemesis: Any) -> None:
     (it.folder / "master").write_bytes(os.urandom(24 << 20))
     it.run("cp", it.folder / "master", it.url())
     is_coded = total(farm, "coded_bytes_total") > 12 << 20
-    it.expect([326], "a large file is coded", is_coded, farm.machines >= 7)
+    it.expect([326], "a large file is coded", is_coded, len(farm.all("storage")) >= 7)
     it.put("film", data := os.urandom(1 << 20))
     answers = {it.send("get", request, via="gateway-0") for _ in range(12)}
     missed, hit = (
