@@ -70,8 +70,12 @@ impl FirstFrame {
 
 /// Keeps a write of an object from taking effect, so that it only gets its key's result, or else its
 /// bucket's generation (O-72). A request that names an upload needs no binding, since that ends with
-/// its bucket. Says whether it has been bound.
-pub(crate) fn bind_to_no_bucket(operation: &mut request::Operation, question: u64) -> bool {
+/// its bucket. Says whether it only asks, which it does not if the gateway `may_bind` it (O-74).
+pub(crate) fn bind_to_no_bucket(
+    operation: &mut request::Operation,
+    question: u64,
+    may_bind: bool,
+) -> bool {
     use request::Operation as Kind;
     let key = match operation {
         Kind::Put(it) if it.part.is_none() => &mut it.key,
@@ -82,7 +86,8 @@ pub(crate) fn bind_to_no_bucket(operation: &mut request::Operation, question: u6
         Kind::CreateMultipart(it) => &mut it.key,
         _ => return false,
     };
-    key.as_mut().map(|key| key.generation = Some(question)).is_some()
+    key.as_mut().map(|key| (key.generation, key.may_bind) = (Some(question), may_bind)).is_some()
+        && !may_bind
 }
 
 /// A write that is missing here has a key from the far future, which every gateway refuses (O-16).

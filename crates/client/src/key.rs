@@ -161,6 +161,7 @@ impl Key {
             origin: self.origin,
             passing: self.is_passing,
             keeps_refusal: self.keeps_refusal,
+            may_bind: false,
         }
     }
 }

@@ -290,8 +290,10 @@ impl Operation {
         };
         let mut operation = request(key);
         let question = if self.asks_again { SECOND_QUESTION } else { FIRST_QUESTION };
+        let is_proxys = self.key().is_some_and(|key| key.keeps_refusal);
+        let may_bind = is_proxys && !self.asks_again && !opening.only_asks;
         let is_question = self.key().is_some_and(Key::needs_binding)
-            && bind_to_no_bucket(&mut operation, question);
+            && bind_to_no_bucket(&mut operation, question, may_bind);
         self.doubt.note_request(&operation);
         let frame = FirstFrame {
             undated: if let Effect::Undated(id) = self.effect { Some(id) } else { None },

@@ -79,7 +79,7 @@ impl<'a> Commit<'a, '_> {
         retry: &mut Retry,
     ) -> Result<Reply> {
         let mut course = Course {
-            asks_of_refusals: self.key.generation >= Some(SECOND_QUESTION),
+            asks_of_refusals: self.key.may_bind || self.key.generation >= Some(SECOND_QUESTION),
             is_patient: self.patience.is_some(),
             ..Course::default()
         };

@@ -162,6 +162,7 @@ impl Objects<'_> {
     ) -> Result<Receipt> {
         let buckets = self.0.buckets();
         let (bucket, position) = buckets.locate_write(bucket, name, &intent.key, retry).await?;
+        buckets.bind(&bucket, &mut intent.key);
         buckets.router.admit(Work::Command, &position, retry).await?;
         (intent.position, intent.has_feed) = (position, bucket.has_feed);
         let action = |_| {

@@ -63,6 +63,19 @@ impl Buckets<'_> {
         }
     }
 
+    /// Binds a key that asks for its bucket's generation, if it allows that and its caller would take any
+    /// answer. The cache may be stale: the commit then fails, and tells the true generation.
+    pub(super) fn bind(self, known: &Known, key: &mut WriteKey) {
+        let is_past = |refusal: Age| key.keeps_refusal && refusal.now() > KEPT_FOR;
+        if key.may_bind
+            && key.generation == Some(FIRST_QUESTION)
+            && let Some(cached) = self.cache.get(&known.name).filter(|_| !known.is_gone)
+            && cached.since_refusal.is_none_or(is_past)
+        {
+            key.generation = Some(cached.generation);
+        }
+    }
+
     /// A time that has surely passed since `key` was last refused, before its bucket got this
     /// `generation`. It is `None` if the key never was. This fails if the key keeps its refusal.
     pub(super) async fn since_refusal(

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, Owner};
+use keelhaul_model::limits::FIRST_QUESTION;
 use keelhaul_model::object::{Edit, Metadata, ObjectInfo, Tag, Written};
 use keelhaul_model::{PartSet, now_ms};
 use prost::Message;
@@ -104,10 +105,11 @@ impl Write {
         request: WriteRequest<'_>,
         part: Option<PartNumber>,
     ) -> Result<Self> {
-        let WriteRequest { bucket, name, key, condition, based_on, retention, upload, .. } =
+        let WriteRequest { bucket, name, mut key, condition, based_on, retention, upload, .. } =
             request;
         let retry = &mut catalog.router.retry();
         let (bucket, position) = catalog.buckets().locate_write(bucket, name, &key, retry).await?;
+        catalog.buckets().bind(&bucket, &mut key);
         // Before any bytes are written. The commit itself is never refused for overload.
         catalog.router.admit(Work::Command, &position, retry).await?;
         let (same_body, alias) =
@@ -139,7 +141,7 @@ impl Write {
             in_doubt: AtomicBool::default(),
             result: OnceLock::new(),
         }));
-        if write.0.bucket.is_gone {
+        if write.0.bucket.is_gone || key.may_bind && key.generation == Some(FIRST_QUESTION) {
             // Only a replay can succeed, and no other should send its bytes first.
             Box::pin(write.step(WriteStep::Lookup(()))).await?;
         }

@@ -7,7 +7,7 @@ use keelhaul_catalog::{BucketName, Catalog, Error, WriteKey};
 use keelhaul_model::limits::{FIRST_QUESTION, MAX_BUCKET_NAMES, SECOND_QUESTION};
 use keelhaul_model::object::{IdempotencyKey, List};
 
-use crate::harness::{BUCKET, Shards, World, key, new_key};
+use crate::harness::{BUCKET, Shards, World, key, new_key, request};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn buckets_belong_to_tenants() {
@@ -271,6 +271,33 @@ async fn ask(
         Error::OtherGeneration { since_refusal_ms, .. } => Ok(since_refusal_ms),
         error => Err(error),
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_74_a_gateway_binds_a_key_only_in_a_bucket_that_has_refused_nothing() {
+    let world = World::start().await;
+    let (stale, other) = (world.gateway(), world.gateway());
+    let asking = |id| {
+        let mut key = key(id);
+        (key.generation, key.keeps_refusal, key.may_bind) = (Some(FIRST_QUESTION), true, true);
+        key
+    };
+    assert_eq!(stale.put("a", asking("first"), "1").await.unwrap().version, 1);
+    assert_eq!(stale.remove("a", asking("second")).await, Ok(Some(1)));
+
+    other.buckets().delete(BUCKET, new_key()).await.unwrap();
+    let delayed = stale.upload("a", asking("refused"), "2").await;
+    assert_eq!(other.remove("a", asking("refused")).await, Err(Error::BucketNotFound));
+    other.buckets().create(BUCKET, new_key()).await.unwrap();
+    // One attempt was bound by a stale cache, and the other finds the refusal in a fresh one.
+    assert_eq!(delayed.finish().await, Err(Error::BucketNotFound));
+    let begin = async |id| stale.objects().begin(request("a", asking(id))).await.err();
+    assert_eq!(begin("refused").await, Some(Error::BucketNotFound));
+    assert_eq!(
+        begin("new").await,
+        Some(Error::OtherGeneration { found: 1, since_refusal_ms: None })
+    );
+    assert_eq!(other.version("a").await, None);
 }
 
 /// Otherwise any call that is older than the cached age would need the root.

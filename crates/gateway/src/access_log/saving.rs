@@ -114,6 +114,7 @@ async fn save(
         id: rand::random::<[u8; 16]>().into(),
         issued_ms: id.started_ms,
         generation: None,
+        may_bind: false,
         passing: false,
         keeps_refusal: false,
         origin: Some(gateway.maps.borrow().origin),

@@ -29,6 +29,9 @@ pub struct WriteKey {
     /// As in [`IdempotencyKey`].
     #[prost(bool, tag = "7")]
     pub keeps_refusal: bool,
+    /// As in [`IdempotencyKey`]. The rules do not look at it.
+    #[prost(bool, tag = "8")]
+    pub may_bind: bool,
 }
 
 impl WriteKey {
@@ -44,6 +47,7 @@ impl WriteKey {
         let mut scoped = Self::from_digest(digest, key.issued_ms);
         (scoped.generation, scoped.origin) = (key.generation, key.origin);
         (scoped.passing, scoped.keeps_refusal) = (key.passing, key.keeps_refusal);
+        scoped.may_bind = key.may_bind;
         Ok(scoped)
     }
 

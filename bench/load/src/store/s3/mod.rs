@@ -45,17 +45,25 @@ struct Attempts<'a> {
     connection: &'a Connection,
     request: &'a Request<'a>,
     retries: usize,
+    id: u128,
     /// An attempt that failed may have taken effect.
     in_doubt: bool,
 }
 
 impl<'a> Attempts<'a> {
     fn new(connection: &'a Connection, request: &'a Request<'a>) -> Self {
-        Self { connection, request, retries: 0, in_doubt: false }
+        Self { connection, request, retries: 0, id: rand::random(), in_doubt: false }
     }
 
     fn start(&self) -> Exchange<'a> {
         Exchange::new(self.connection, self.request.trace.as_deref())
+    }
+
+    /// `call` as AWS's SDKs send it: with an id that all its attempts share, and this one's number.
+    fn numbered(&self, call: Call) -> Call {
+        let count = format!("attempt={}; max={}", self.retries + 1, RETRIES.len() + 1);
+        call.header("amz-sdk-invocation-id", format!("{:032x}", self.id))
+            .header("amz-sdk-request", count)
     }
 
     /// Ends an attempt. Returns the operation's value, or nothing if it is time for another.
@@ -111,7 +119,7 @@ impl Connection {
         let mut attempts = Attempts::new(self, request);
         loop {
             let mut exchange = attempts.start();
-            let result = exchange.call(&call, Some(body)).await;
+            let result = exchange.call(&attempts.numbered(call.clone()), Some(body)).await;
             if attempts.settle(exchange, result).await?.is_some() {
                 return Ok(Object { size: body.length(), ..Object::default() });
             }
@@ -189,7 +197,7 @@ impl Connection {
         let mut attempts = Attempts::new(self, request);
         loop {
             let mut exchange = attempts.start();
-            let result = exchange.call(call, None).await;
+            let result = exchange.call(&attempts.numbered(call.clone()), None).await;
             if let Some(answer) = attempts.settle(exchange, result).await? {
                 return Ok(answer);
             }

@@ -24,6 +24,7 @@ pub(super) struct Signer {
 }
 
 /// A request that is yet to be signed. Its path and query are already in canonical form.
+#[derive(Clone)]
 pub(super) struct Call {
     pub method: Method,
     path: String,
