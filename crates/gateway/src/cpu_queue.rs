@@ -43,9 +43,13 @@ const ALONE_AFTER: Duration = Duration::from_secs(1);
 const LEAST_RATE: f64 = 9.0;
 const MOST_RATE: f64 = 1000.0;
 
-/// The parts of each refill for small work and for bulk. The rate rises until the cores are busy, so
-/// either has them all if the other is idle, and under overload neither can starve the other.
-const SHARES: [f64; 2] = [2.0 / 3.0, 1.0 / 3.0];
+/// What small work, bulk and flushes may each have of a refill. The rate rises until the cores are busy, so
+/// any has them all if the others are idle, and under overload none can starve another.
+const SHARES: [f64; 3] = [2.0 / 3.0, 1.0 / 3.0, 1.0 / 3.0];
+
+/// A live stream needs dozens of turns a second, and behind thousands of transfers it would get one in
+/// many seconds. So its flushes have the third share, since a gateway has no background work.
+const FLUSHES: Priority = Priority::Background;
 
 /// What a step costs, in permits of about 25 microseconds of the cluster's CPU. The figures need only
 /// be in proportion, since the rate adapts.
@@ -59,6 +63,10 @@ pub(crate) enum Step {
     ReadBlocks(u32),
     /// Writing so many.
     WriteBlocks(u32),
+    /// Reading a few for a follower that has nearly caught up.
+    ReadFlush(u32),
+    /// Writing a few of a live upload.
+    WriteFlush(u32),
 }
 
 impl Step {
@@ -68,6 +76,8 @@ impl Step {
             Self::Write => (Priority::Small, 16),
             Self::ReadBlocks(blocks) => (Priority::Bulk, 4 + blocks),
             Self::WriteBlocks(blocks) => (Priority::Bulk, 8 + 3 * blocks),
+            Self::ReadFlush(blocks) => (FLUSHES, Self::ReadBlocks(blocks).permits().1),
+            Self::WriteFlush(blocks) => (FLUSHES, Self::WriteBlocks(blocks).permits().1),
         }
     }
 }
@@ -82,7 +92,11 @@ pub(crate) struct CpuQueue {
 
 impl CpuQueue {
     pub(crate) fn new() -> Self {
-        Self { queue: FairQueue::new([0, 0]), latest: Mutex::default(), exhausted: Notify::new() }
+        Self {
+            queue: FairQueue::new(SHARES.map(|_| 0)),
+            latest: Mutex::default(),
+            exhausted: Notify::new(),
+        }
     }
 
     /// Returns when a request may start, or refuses it (O-75, O-76).
@@ -216,6 +230,23 @@ mod tests {
         sleep(10 * TICK).await;
         let started = Instant::now();
         cpu.admit(&request("modest"), Step::Lookup).await.unwrap();
+        assert!(started.elapsed() <= SHARED_TARGET);
+        flood.join_all().await;
+        assert!(started.elapsed() > 50 * SHARED_TARGET, "the flood was not held back");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn l_a_a_flush_does_not_wait_behind_its_own_tenants_bulk() {
+        let (cpu, mut flood) = (running(), JoinSet::new());
+        for _ in 0..1000 {
+            let cpu = cpu.clone();
+            flood.spawn(async move { cpu.spend(&request("farm"), Step::WriteBlocks(64)).await });
+        }
+        sleep(10 * TICK).await;
+        let started = Instant::now();
+        for step in [Step::WriteFlush(2), Step::ReadFlush(2)] {
+            cpu.spend(&request("farm"), step).await;
+        }
         assert!(started.elapsed() <= SHARED_TARGET);
         flood.join_all().await;
         assert!(started.elapsed() > 50 * SHARED_TARGET, "the flood was not held back");

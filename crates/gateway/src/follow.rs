@@ -289,7 +289,9 @@ impl<'a> Follower<'a> {
         count: u32,
         priority: Priority,
     ) -> Result<Vec<Block>, Error> {
-        let (call, next, step) = (self.call, self.next, Step::ReadBlocks(count));
+        let (call, next) = (self.call, self.next);
+        let is_flush = self.relay.is_some() && priority.is_small();
+        let step = if is_flush { Step::ReadFlush(count) } else { Step::ReadBlocks(count) };
         if !call.gateway.cpu.try_spend(call.context, step) {
             Box::pin(call.gateway.cpu.spend(call.context, step)).await;
         }

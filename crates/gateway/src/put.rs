@@ -190,7 +190,9 @@ pub(crate) async fn pay_for_blocks(
     blocks: usize,
     writer: &mut Writer,
 ) -> Result<(), Error> {
-    let (cpu, step) = (&call.gateway.cpu, Step::WriteBlocks(blocks as u32));
+    let (cpu, count) = (&call.gateway.cpu, blocks as u32);
+    let is_flush = writer.is_live() && (blocks * BLOCK_SIZE) as u64 <= SMALL_BYTES;
+    let step = if is_flush { Step::WriteFlush(count) } else { Step::WriteBlocks(count) };
     if call.context.priority.is_small() || blocks == 0 || cpu.try_spend(call.context, step) {
         return Ok(());
     }
