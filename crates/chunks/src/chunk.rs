@@ -25,10 +25,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep, timeout};
 
 use crate::client::StorageClient;
-use crate::coded::Pieces;
+use crate::coded::{Pieces, Reservation};
 use crate::copies::{CaughtUp, Copies};
 use crate::held_back::await_held_back;
-use crate::node::Node;
+use crate::node::{Node, recent_latency};
 use crate::patience::Patience;
 use crate::quorum::SealRule;
 use crate::scope::RequestScope;
@@ -47,6 +47,9 @@ const WORTH_AN_APPEND: usize = 32;
 /// A chunk is sealed so soon after one of its nodes has been short of room for open chunks. Longer
 /// makes fewer small chunks, and keeps the uploads that wait for that room waiting.
 const CROWDED_CHUNK_AGE: Duration = Duration::from_millis(250);
+
+/// A node whose seals take less than this has a disk that is neither spinning nor behind.
+const QUICK_SEAL: Duration = Duration::from_millis(20);
 
 /// How many groups a whole chunk is offered to, and how often a seal is tried.
 const MAX_TRIES: usize = 3;
@@ -359,12 +362,16 @@ impl OpenChunk {
     }
 
     /// Adds a stripe to a coded chunk, and sends each node its cell. `lease` is for the parity, and
-    /// `guard` is kept until the nodes have answered.
+    /// `reservation` is kept until the nodes have answered.
+    ///
+    /// The cells of one that `is_last` go with the seals, which saves a request to each node. That keeps their
+    /// memory until the sync, so it is done only where syncs are quick.
     pub(crate) fn append_stripe(
         &mut self,
         blocks: Vec<Block>,
         lease: Lease,
-        guard: impl Clone + Send + 'static,
+        reservation: Option<Reservation>,
+        is_last: bool,
     ) {
         let before = self.chunk.size;
         let stripe_bytes = stripe_blocks(self.scheme()) * BLOCK_BYTES;
@@ -375,7 +382,13 @@ impl OpenChunk {
         let mut cells = pieces.add(&coded, blocks, lease);
         let StorageClient { shared, scope, .. } = &self.destination.storage;
         shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
-        self.copies.append(scope, guard, |node| {
+        let is_quick =
+            |node: &Arc<Node>| recent_latency(&node.seals).is_some_and(|it| it < QUICK_SEAL);
+        if is_last && self.copies.in_flight() == 0 && self.nodes.iter().all(is_quick) {
+            pieces.last = Some(Arc::new((cells, reservation)));
+            return;
+        }
+        self.copies.append(scope, Arc::new(reservation), |node| {
             let index = coded.index_at(position_of(&self.nodes, node));
             let append = append_request(&coded.piece(index), cells.first_row, None);
             (append, mem::take(&mut cells.blocks[index]))
@@ -455,7 +468,8 @@ impl OpenChunk {
             let group = topology.group(self.chunk.group)?;
             let seals = members.iter().cloned().filter_map(|(node, caught_up)| {
                 let (request, scope) = (self.seal_for(node.id, group)?, storage.scope.for_step());
-                Some((node.clone(), seal_after(caught_up, node, scope, request)))
+                let last = self.pieces.as_ref().and_then(|it| it.last.clone());
+                Some((node.clone(), seal_after(caught_up, node, scope, request, last)))
             });
             let quorum =
                 if self.pieces.is_some() { coded_quorum(self.scheme()) } else { topology.quorum() };
@@ -479,19 +493,24 @@ impl OpenChunk {
     }
 
     /// The request that seals a node's copy or piece. There is none for a node that has lost the
-    /// position whose piece it was sent, even if it now has another.
-    fn seal_for(&self, node: NodeId, group: &Group) -> Option<Operation> {
+    /// position whose piece it was sent, even if it now has another. It comes with the blocks that go with it.
+    fn seal_for(&self, node: NodeId, group: &Group) -> Option<(Operation, Vec<Block>)> {
+        let mut cell = Vec::new();
         let (kept, piece) = match CodedChunk::new(self.chunk).zip(self.pieces.as_ref()) {
             None => (self.chunk, None),
             Some((coded, pieces)) => {
                 let position = position_of(&self.nodes, node);
                 group.members.get(usize::from(position)).filter(|member| **member == node)?;
                 let index = coded.index_at(position);
+                cell.extend(
+                    pieces.last.iter().flat_map(|last| last.0.blocks[index].iter().cloned()),
+                );
                 (coded.piece(index), Some(pieces.describe(&coded, index)))
             }
         };
         let seal = self.destination.seal_request(&self.chunk, group.epoch, piece);
-        Some(append_request(&kept, kept.size.div_ceil(BLOCK_BYTES), Some(seal)))
+        let first_block = kept.size.div_ceil(BLOCK_BYTES) - cell.len() as u32;
+        Some((append_request(&kept, first_block, Some(seal)), cell))
     }
 }
 
@@ -526,10 +545,17 @@ async fn seal_after(
     caught_up: CaughtUp,
     node: Arc<Node>,
     scope: RequestScope,
-    request: Operation,
+    (request, cell): (Operation, Vec<Block>),
+    _memory: impl Send,
 ) -> Result<(), Error> {
     caught_up.await?;
-    node.seal(&scope, request).await
+    match &request {
+        Operation::Append(append) if !cell.is_empty() => {
+            let opening = (append.first_block == 0).then(Default::default);
+            Box::pin(node.append(&scope, request, cell, opening)).await
+        }
+        _ => node.seal(&scope, request).await,
+    }
 }
 
 fn grow(chunk: &mut Chunk, blocks: &[Block]) {

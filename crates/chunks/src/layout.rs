@@ -88,7 +88,7 @@ pub(crate) async fn write_manifest(
     let origin = BlockPosition { salt: rand::random(), offset: 0 };
     let block = page.into_block(origin.checksum(&bytes));
     if let Some(mut open) = OpenChunk::coded(destination.clone(), scheme, origin) {
-        open.append_stripe(vec![block.clone()], lease, ());
+        open.append_stripe(vec![block.clone()], lease, None, false);
         if let Ok(chunk) = open.seal().await {
             return Ok(folded(extents, chunk));
         }

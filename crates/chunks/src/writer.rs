@@ -54,6 +54,8 @@ struct Coding {
     striper: Striper,
     /// It waits for a chunk of its kind that has room.
     next: Option<Box<Batch>>,
+    /// The whole body has been written.
+    is_ending: bool,
 }
 
 impl Writer {
@@ -62,6 +64,11 @@ impl Writer {
         let destination = Arc::new(Destination::new(storage.clone(), upload));
         let (size, sum) = (saved.sum.size, saved.sum);
         Self { destination, size, sum, saved, open: None, sealing: None, coding: None, live: None }
+    }
+
+    /// Whether the upload can be followed.
+    pub fn is_live(&self) -> bool {
+        self.live.is_some()
     }
 
     /// Keeps the layout to `most` extents from the next chunk on, by folding it into manifests
@@ -82,7 +89,7 @@ impl Writer {
         if self.destination.storage.stripe_bytes() > 0 {
             let has_coded = layout::has_coded(&self.saved.layout.extents);
             let striper = Striper::new(account.clone(), has_coded, is_large);
-            self.coding = Some(Box::new(Coding { striper, next: None }));
+            self.coding = Some(Box::new(Coding { striper, next: None, is_ending: false }));
         }
         self
     }
@@ -227,7 +234,8 @@ impl Writer {
     /// Puts the rest of the body into chunks. It gives back blocks that are best written whole.
     async fn drain(&mut self, last: Vec<Block>) -> Result<Vec<Block>, Error> {
         self.write(last)?;
-        while let Some(Coding { striper, next }) = self.coding.as_deref_mut()
+        self.coding.iter_mut().for_each(|coding| coding.is_ending = true);
+        while let Some(Coding { striper, next, .. }) = self.coding.as_deref_mut()
             && !(striper.is_empty() && next.is_none())
         {
             let starts_chunk = self.open.is_none() && next.is_none();
@@ -288,7 +296,9 @@ impl Writer {
                 };
                 let Stripe { blocks, lease, reservation, .. } = *stripe;
                 blocks.iter().for_each(|block| self.sum.update(block));
-                open.append_stripe(blocks, lease, Arc::new(reservation));
+                let is_last = self.sum.size == self.size
+                    && self.coding.as_ref().is_some_and(|it| it.is_ending);
+                open.append_stripe(blocks, lease, Some(reservation), is_last);
                 Ok(None)
             }
         }
@@ -299,7 +309,9 @@ impl Writer {
     fn drive_coding(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
         let before = (self.sum.size, self.room());
         let open = (self.open.as_ref().map(OpenChunk::scheme), self.room_in_chunk() > 0);
-        let Some(Coding { striper, next }) = self.coding.as_deref_mut() else { return Ok(false) };
+        let Some(Coding { striper, next, .. }) = self.coding.as_deref_mut() else {
+            return Ok(false);
+        };
         let batch = match next.take() {
             Some(batch) => Poll::Ready(*batch),
             None => striper.poll_next(&self.destination.storage, open, context),

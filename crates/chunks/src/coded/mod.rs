@@ -6,7 +6,7 @@ mod rows;
 mod stripe;
 mod striper;
 
-pub(crate) use pool::StripePool;
+pub(crate) use pool::{Reservation, StripePool};
 pub use read::DECODING_BYTES;
 pub use rows::{Recovery, Rows};
 pub(crate) use stripe::{Pieces, Stripe};

@@ -1,5 +1,7 @@
 //! Turning a stripe of a body into a cell for each piece.
 
+use std::sync::Arc;
+
 use keelhaul_coding::{CELL_BLOCKS, CodedChunk, stripe_blocks};
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
@@ -42,6 +44,8 @@ pub(crate) struct Pieces {
     /// By index.
     checksums: Vec<ChunkSum>,
     row_sums: Vec<u32>,
+    /// The last stripe, if it is to travel with the seals.
+    pub(crate) last: Option<Arc<(Cells, Option<Reservation>)>>,
 }
 
 /// One stripe, ready to be sent.
@@ -53,7 +57,11 @@ pub(crate) struct Cells {
 
 impl Pieces {
     pub(crate) fn new(scheme: Scheme) -> Self {
-        Self { checksums: vec![ChunkSum::default(); scheme.pieces()], row_sums: Vec::new() }
+        Self {
+            checksums: vec![ChunkSum::default(); scheme.pieces()],
+            row_sums: Vec::new(),
+            last: None,
+        }
     }
 
     /// Codes the `blocks` of the last stripe that `coded` has so far. `lease` is for the parity.
