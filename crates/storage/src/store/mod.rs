@@ -36,6 +36,7 @@ mod index_memory;
 mod live;
 mod metrics;
 mod note_keeping;
+mod note_saver;
 mod notes;
 mod open;
 mod packed;
@@ -103,6 +104,7 @@ use self::files::{FileId, Files, Kind};
 use self::heap::Heap;
 use self::index_memory::IndexMemory;
 use self::metrics::Metrics;
+use self::note_saver::NoteSaver;
 use self::notes::Notes;
 pub(crate) use self::open::Draft;
 use self::open::OpenChunks;
@@ -152,8 +154,7 @@ pub(crate) struct Store {
     inventory_blocking_pool: BlockingPool,
     /// For the keeper's questions, which need no disk. Behind upkeep, a busy node would seem dead.
     status_blocking_pool: BlockingPool,
-    /// Apart, since writes to the catalog wait for it.
-    notes_blocking_pool: BlockingPool,
+    note_saver: Arc<NoteSaver>,
     threads: Mutex<Vec<JoinHandle<()>>>,
 }
 
@@ -251,6 +252,11 @@ impl Store {
             small_commits.close();
             large_commits.close();
         })?;
+        let (note_saver, notes_thread) = NoteSaver::start(&core).inspect_err(|_| {
+            small_commits.close();
+            large_commits.close();
+            appender.close();
+        })?;
         Ok(Self {
             readers: Readers::new(core.metrics.cache_misses.clone(), core.small_traffic.clone()),
             staging: FairQueue::new([core.write_buffers.staging_bytes]),
@@ -262,8 +268,8 @@ impl Store {
             upkeep_blocking_pool: BlockingPool::new(UPKEEP_THREADS),
             inventory_blocking_pool: BlockingPool::new(INVENTORY_THREADS),
             status_blocking_pool: BlockingPool::new(STATUS_THREADS),
-            notes_blocking_pool: BlockingPool::new(1),
-            threads: Mutex::new(vec![small_thread, large_thread, heap_thread]),
+            note_saver,
+            threads: Mutex::new(vec![small_thread, large_thread, heap_thread, notes_thread]),
         })
     }
 
@@ -308,6 +314,7 @@ impl Store {
         self.small_commits.close();
         self.large_commits.close();
         *self.core.upkeep.lock() = false;
+        self.note_saver.close();
         self.core.notes.close();
         for thread in std::mem::take(&mut *self.threads.lock()) {
             // A commit queue's thread also runs requests, and one of those may drop the store.

@@ -1,7 +1,6 @@
 //! What the catalog's shards ask of a store's [notes](super::notes), and the keeper of its [`archive`].
 
 use std::io;
-use std::sync::Arc;
 
 use keelhaul_model::ErrorKind;
 use keelhaul_model::note::archive_request::Step;
@@ -21,7 +20,7 @@ const NOTES_PARTS: u64 = 4096;
 const MAX_NOTES_BYTES: u64 = 2 << 20;
 
 impl Core {
-    fn log_room(&self) -> u64 {
+    pub(super) fn log_room(&self) -> u64 {
         (self.space.limit() / LOG_PARTS).max(LEAST_LOG_ROOM)
     }
 
@@ -46,23 +45,13 @@ impl Store {
         self.core.check_writable()?;
         let void =
             || keelhaul_model::Error::new(ErrorKind::Unavailable, "another leader has asked");
-        Ok(self.save_notes(self.core.notes.add(keep).ok_or_else(void)?).await?)
+        Ok(self.note_saver.save(self.core.notes.add(keep).ok_or_else(void)?).await?)
     }
 
     /// Saves the same notes again, to see whether the disk still takes a write and a sync.
     pub(crate) async fn try_writing(&self) -> Result<(), Error> {
         self.core.check_writable()?;
-        self.save_notes(self.core.notes.reissue()).await
-    }
-
-    async fn save_notes(&self, number: u64) -> Result<(), Error> {
-        let core = Arc::clone(&self.core);
-        let save = move || core.notes.save(&*core.files.disk, number, core.log_room());
-        let saved = self.notes_blocking_pool.run(save).await.unwrap_or(Err(Error::Closed));
-        if let Err(error @ Error::Disk(_)) = &saved {
-            self.core.note_failure(error);
-        }
-        saved
+        self.note_saver.save(self.core.notes.reissue()).await
     }
 
     /// See [`ArchiveRequest`](keelhaul_model::note::ArchiveRequest). A full store takes it too.

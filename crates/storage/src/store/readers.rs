@@ -3,9 +3,11 @@
 use std::io;
 
 use keelhaul_model::Priority;
+use keelhaul_mux::task;
 use keelhaul_queue::{FairQueue, RequestContext};
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use tokio::sync::oneshot;
 
 use super::Error;
 use super::chunk::ChunkKey;
@@ -76,11 +78,14 @@ impl Readers {
     ) -> Result<(M, T), Error> {
         let weight = blocks.clamp(Self::LEAST_BLOCKS, Self::MOST_BLOCKS);
         let permit = self.queue.acquire(context, weight).await;
-        let waiting = tokio::task::spawn_blocking(move || {
-            let _permit = permit;
-            let value = read(&mut memory)?;
-            Ok((memory, value))
+        let ((tell, told), is_small) = (oneshot::channel(), context.priority.is_small());
+        tokio::task::spawn_blocking(move || {
+            let outcome = read(&mut memory).map(|value| (memory, value));
+            drop(permit);
+            let tell = || drop(tell.send(outcome));
+            // This thread writes a short reply itself. Bulk is encrypted on threads that give way.
+            if is_small { task::run_woken(tell) } else { tell() }
         });
-        waiting.await.unwrap_or(Err(Error::Closed))
+        Ok(told.await.map_err(|_| Error::Closed)??)
     }
 }
