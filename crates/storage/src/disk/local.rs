@@ -25,6 +25,9 @@ const DIRECT_GRAIN: usize = 4096;
 /// `BTRFS_SUPER_MAGIC`. That file system frees no part of an extent.
 const BTRFS: u32 = 0x9123_683e;
 
+/// `TMPFS_MAGIC`. That file system refuses `RWF_NOWAIT`, though it has no device to wait for.
+const TMPFS: u32 = 0x0102_1994;
+
 /// `RWF_DONTCACHE`, which kernels before 6.14 and some filesystems refuse.
 const DONT_CACHE: ReadWriteFlags = ReadWriteFlags::from_bits_retain(0x80);
 
@@ -81,11 +84,14 @@ impl FolderLock {
 /// runs never gets any of this one's files.
 pub(crate) struct LocalDisk {
     folder: OwnedFd,
+    is_in_memory: bool,
 }
 
 impl LocalDisk {
     pub(crate) fn new(path: &Path) -> io::Result<Self> {
-        Ok(Self { folder: fs::File::open(path)?.into() })
+        let folder = OwnedFd::from(fs::File::open(path)?);
+        let is_in_memory = rustix::fs::fstatfs(&folder).is_ok_and(|it| it.f_type as u32 == TMPFS);
+        Ok(Self { folder, is_in_memory })
     }
 }
 
@@ -123,7 +129,11 @@ impl Disk for LocalDisk {
         };
         // What follows a chunk in a file is some other chunk, so read-ahead is wasted.
         let _ = rustix::fs::fadvise(&file, 0, None, Advice::Random);
-        Ok(Arc::new(LocalFile(file.into(), OnceLock::new())))
+        Ok(Arc::new(LocalFile {
+            file: file.into(),
+            direct: OnceLock::new(),
+            is_in_memory: self.is_in_memory,
+        }))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
@@ -146,19 +156,23 @@ impl Disk for LocalDisk {
     }
 }
 
-/// With a second handle for direct reads, from the first of those on.
-struct LocalFile(fs::File, OnceLock<OwnedFd>);
+struct LocalFile {
+    file: fs::File,
+    /// A second handle for direct reads, from the first of those on.
+    direct: OnceLock<OwnedFd>,
+    is_in_memory: bool,
+}
 
 impl LocalFile {
     fn direct(&self) -> Result<&OwnedFd, Errno> {
-        if let Some(direct) = self.1.get() {
+        if let Some(direct) = self.direct.get() {
             return Ok(direct);
         }
         // The file may have lost its name by now.
-        let path = format!("/proc/self/fd/{}", self.0.as_raw_fd());
+        let path = format!("/proc/self/fd/{}", self.file.as_raw_fd());
         let flags = OFlags::RDONLY | OFlags::DIRECT | OFlags::CLOEXEC;
         let direct = rustix::fs::open(path, flags, 0.into())?;
-        Ok(self.1.get_or_init(|| direct))
+        Ok(self.direct.get_or_init(|| direct))
     }
 
     /// To evict a range first would not do: the kernel keeps a folio that the range covers only in part.
@@ -202,15 +216,18 @@ impl File for LocalFile {
         IoSliceMut::advance_slices(&mut buffers, 0);
         while !buffers.is_empty() {
             let outcome = match reach {
-                Reach::Once => rustix::io::preadv2(&self.0, buffers, offset, DONT_CACHE)
-                    .or_else(|_| rustix::io::preadv(&self.0, buffers, offset)),
+                Reach::Once => rustix::io::preadv2(&self.file, buffers, offset, DONT_CACHE)
+                    .or_else(|_| rustix::io::preadv(&self.file, buffers, offset)),
                 Reach::Direct => (self.direct())
                     .and_then(|direct| rustix::io::preadv(direct, buffers, offset))
-                    .or_else(|_| rustix::io::preadv(&self.0, buffers, offset)),
-                Reach::Cache => {
-                    rustix::io::preadv2(&self.0, buffers, offset, ReadWriteFlags::NOWAIT)
+                    .or_else(|_| rustix::io::preadv(&self.file, buffers, offset)),
+                Reach::Cache if self.is_in_memory => {
+                    rustix::io::preadv(&self.file, buffers, offset)
                 }
-                Reach::Device | Reach::PastCache => rustix::io::preadv(&self.0, buffers, offset),
+                Reach::Cache => {
+                    rustix::io::preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT)
+                }
+                Reach::Device | Reach::PastCache => rustix::io::preadv(&self.file, buffers, offset),
             };
             match outcome {
                 Ok(read @ 1..) => {
@@ -230,7 +247,7 @@ impl File for LocalFile {
     fn write(&self, mut buffers: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
         IoSlice::advance_slices(&mut buffers, 0);
         while !buffers.is_empty() {
-            match rustix::io::pwritev(&self.0, buffers, offset) {
+            match rustix::io::pwritev(&self.file, buffers, offset) {
                 Ok(0) => return Err(io::ErrorKind::WriteZero.into()),
                 Ok(written) => {
                     IoSlice::advance_slices(&mut buffers, written);
@@ -244,31 +261,32 @@ impl File for LocalFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.0.sync_data()
+        self.file.sync_data()
     }
 
     fn evict(&self) -> io::Result<()> {
-        Ok(rustix::fs::fadvise(&self.0, 0, None, Advice::DontNeed)?)
+        Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 
     fn forget(&self, Range { start, end }: Range<u64>) {
-        let _ = rustix::fs::fadvise(&self.0, start, NonZeroU64::new(end - start), Advice::DontNeed);
+        let _ =
+            rustix::fs::fadvise(&self.file, start, NonZeroU64::new(end - start), Advice::DontNeed);
     }
 
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn footprint(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.blocks() * 512)
+        Ok(self.file.metadata()?.blocks() * 512)
     }
 
     fn punch(&self, range: Range<u64>) -> io::Result<bool> {
-        let stays_taken = rustix::fs::fstatfs(&self.0)?.f_type as u32 == BTRFS
-            && rustix::fs::seek(&self.0, SeekFrom::Data(range.start))
+        let stays_taken = rustix::fs::fstatfs(&self.file)?.f_type as u32 == BTRFS
+            && rustix::fs::seek(&self.file, SeekFrom::Data(range.start))
                 .is_ok_and(|at| at < range.end);
         let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        match rustix::fs::fallocate(&self.0, flags, range.start, range.end - range.start) {
+        match rustix::fs::fallocate(&self.file, flags, range.start, range.end - range.start) {
             // Then the space comes back only when the whole file is removed.
             Err(Errno::OPNOTSUPP) => Ok(false),
             outcome => Ok(outcome.map(|()| stays_taken)?),
