@@ -27,7 +27,7 @@
 - [Finishing an upload takes a count, and refuses any other set of parts](finishing-an-upload.md). Joining whatever is there would cut a film short unnoticed.
 - [Over HTTP, a follow is a chunked answer, and a failed one is a reset](following-over-http.md). ffmpeg took a follow that was cut for a whole one.
 - [The S3 front is a role of the cluster, but has only a client's rights](front-as-a-role.md). It is the one process that anybody can reach.
-- [The gateway could bind the key of a small write that comes through S3](gateway-binds-a-key.md). An SDK's put costs two commands of the catalog.
+- [The gateway binds the key of a small write that comes through S3](gateway-binds-a-key.md). An SDK's put cost two commands of the catalog.
 - [The Go client is written from the specification, in pure Go](go-client.md). It is about as fast as the Rust command line.
 - [HTTPS uses our own TLS records, and encrypts blocks out of their pages](https-records.md). Two copies fewer for each byte of a download.
 - [`cp` dies at once on Ctrl-C, unless it has files to remove](interrupting-cp.md). A signal handler could save half of a piped upload.
@@ -168,8 +168,8 @@
 - [A small get asks storage by name while it asks the catalog](guessing-a-chunk.md). It saves a round trip for recent objects, and the tail is spread over every hop.
 - [Removing a commit's hand-offs gains a tenth in all, and none was kept](hand-offs-in-a-commit.md). Nine shortcuts in a put's commit, timed second by second in one cluster.
 - [Small work first in the kernel](kernel-priorities.md). Servers ask for short turns on a core, and bulk threads interrupt nobody.
-- [A coded chunk's last stripe could travel with its seals](last-stripe-with-the-seal.md). Half of a slow upload's requests to storage have no bytes.
-- [Longer slices for small work would save a gateway 5%, and are not in force](light-slices.md). One step of a small request had outlasted a slice.
+- [A coded chunk's last stripe travels with its seals](last-stripe-with-the-seal.md). Half of a slow upload's requests to storage had no bytes.
+- [A slice that moves no bulk lasts for 300 us](light-slices.md). Longer slices still would save more CPU, by serving fewer requests.
 - [A lone download starts with a wide window, and a copy reads ahead](lone-transfers.md). Both waited for round trips.
 - [A busy connection keeps its thread](one-busy-connection.md). The driver changed threads after each batch, and the connection waited for that.
 - [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.

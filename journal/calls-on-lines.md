@@ -44,14 +44,14 @@ out: the queues, timers and health of each copy, and the wake-ups of a runtime w
 
 The profile is flat. In a gateway under `small-put`, the kernel has a quarter, copying a fourteenth, and no function of ours has over 5% with
 all that is inlined in it. At the farm's rate the kernel has nearly half, and a third of everything is going to sleep and being woken. So we
-counted who wakes whom, with a probe on `futex`. That led to a trial of [longer slices](light-slices.md), and to two changes in the storage node, which are only in [a patch](patches/small-operations.patch):
+counted who wakes whom, with a probe on `futex`. That led to [longer slices](light-slices.md), and to two changes in the storage node:
 
 | For an operation at the farm's rate | Before | After |
 |---|---|---|
 | Switches of the threads that block, with a thread for the notes in place of tokio's pool | 2.67 | 2.41 |
 | Switches of the threads that serve lines, when a small read is answered by the thread that made it | 4.02 | 3.27 |
 
-Both rows compare lines with both patches against the program before them, in runs that were made at the same time.
+Both rows compare lines with all three changes against the program before them, in runs that were made at the same time.
 
 **A get with no task was not built.** It would be a second copy of admission, revocation, metrics and the access log. In a profile of
 `small-get`, the get's own futures and its reader have about a tenth of the gateway's CPU. [Guesses](guessing-a-chunk.md) therefore stay too.

@@ -1,9 +1,9 @@
-# The gateway could bind the key of a small write that comes through S3
+# The gateway binds the key of a small write that comes through S3
 
-Every put by an AWS SDK has a key, and so first asks the catalog for its bucket's generation: two commands in series. A gateway can
-bind such a key from its cache of buckets, and a small put or a delete is then one command.
+Every put by an AWS SDK has a key, and so used to ask the catalog first for its bucket's generation: two commands in series. A gateway now
+binds such a key from its cache of buckets, so a small put or a delete is one command.
 
-**Status:** not applied. It is in [a patch](patches/small-operations.patch), with its rule for O-74. That has not passed the suites, and its gain has not been measured.
+**Status:** in force. O-74 has the rule.
 
 ## Why it is safe
 
@@ -23,7 +23,7 @@ If the gateway cannot bind, the body is sent again, so a large put still asks fi
 those too, and a test that counts on the body being read only after the binding showed that this changes what a caller sees.
 A bucket that refused a write within the last day before it was made costs two commands, as before.
 
-No benchmark sees the second command, since the load generator sends no `amz-sdk-invocation-id`. With the patch it does, so S3 figures from before and
+No benchmark saw the second command, since the load generator sent no `amz-sdk-invocation-id`. It now does, so S3 figures from before and
 after can be compared only if the same generator made them.
 
-**Topic:** Clients and the S3 front. An SDK's put costs two commands of the catalog.
+**Topic:** Clients and the S3 front. An SDK's put cost two commands of the catalog.

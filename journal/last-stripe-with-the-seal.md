@@ -1,9 +1,9 @@
-# A coded chunk's last stripe could travel with its seals
+# A coded chunk's last stripe travels with its seals
 
-Most of the farm's slow uploads are one stripe, so each sends six appends and then six seals with no bytes. They can be six requests.
+Most of the farm's slow uploads are one stripe, so each sent six appends and then six seals with no bytes. They are now six requests.
 That saves the gateway and the storage nodes about 8% of a slow upload's CPU.
 
-**Status:** not applied. It is in [a patch](patches/small-operations.patch), which has not passed the suites.
+**Status:** in force.
 
 ## The figures
 
@@ -23,8 +23,8 @@ A stripe's memory is held until the sync, and not only until the append is answe
 stripes would run dry there. It is therefore done only if every node's seals have lately taken under 20 ms, and no append is under way.
 
 A prototype sent the cells only with the first try of the seal. But a try ends as soon as two nodes have refused its epoch, which
-cancels the others halfway. In the patch, every try carries them.
+cancels the others halfway. So every try carries them.
 
 **Syncing slow uploads in rounds was not built.** In a prototype, rounds of 50 ms gave 10.2, 11.9 and 9.7 s/GB against 10.6, 11.2 and 10.8, in memory. It has not been timed on a disk.
 
-**Topic:** Speed. Half of a slow upload's requests to storage have no bytes.
+**Topic:** Speed. Half of a slow upload's requests to storage had no bytes.

@@ -5,7 +5,7 @@ task, and then the tasks which that one woke, for up to 100 us, and only then sh
 with other threads; we call such a run a *slice*. A gateway is now woken about once for each message
 that a small request brings it.
 
-**Status:** decided in the second version, and still in force. [Longer slices for small work](light-slices.md) were tried. It covers connections, requests and
+**Status:** decided in the second version, and still in force. [Slices that move no bulk](light-slices.md) are now longer. It covers connections, requests and
 the task that drives Raft. The same work led to [replies from the thread that
 synced](replies-after-a-sync.md) and to [one rule for batching](batch-without-waiting.md). [What all
 of that gained](cost-of-small-operations.md) was far less than we had aimed for.

@@ -26,9 +26,13 @@ use std::time::{Duration, Instant};
 use tokio::runtime::{self, Handle};
 use tokio::task::coop;
 
-/// No task is started later than this in a slice. Longer saves wake-ups. Shorter makes a small
-/// request wait less behind bulk, and behind a thread that is not polling the sockets.
+/// No task is started later than this in a slice that has [moved bulk](note_bulk). Longer saves wake-ups.
+/// Shorter makes a small request wait less behind bulk, and behind a thread that is not polling the sockets.
 const SLICE: Duration = Duration::from_micros(100);
+
+/// The same for any other. Longer lets more small requests share a write and a core's cache. Shorter spreads a
+/// burst of them over more cores, and so ends it sooner. `journal/light-slices.md` has the figures.
+const LIGHT_SLICE: Duration = Duration::from_micros(300);
 
 /// For a runtime's `event_interval`. Tokio counts a whole slice as one task, so with its default a
 /// busy thread would not poll the sockets for 6 ms.
@@ -43,6 +47,13 @@ type Ready = async_task::Runnable<Handle>;
 
 thread_local! {
     static SLICE_HERE: RefCell<Option<Slice>> = const { RefCell::new(None) };
+    /// Whether the slice that is running has.
+    static HAS_MOVED_BULK: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Says that the task which is running moves bulk.
+pub(crate) fn note_bulk() {
+    HAS_MOVED_BULK.set(true);
 }
 
 /// Starts a task on the current runtime, and lets it run to its end.
@@ -81,6 +92,18 @@ pub fn wake_together(wake: impl FnOnce()) {
     post_together(Slice::default().during(wake));
 }
 
+/// Calls `wake` when this thread's slice ends, or at once if it is running none. A thread that is woken then
+/// finds all the work that the slice had for it, and is not woken again for each part.
+pub fn after_slice(wake: impl FnOnce() + Send + 'static) {
+    let mut wake = Some(wake);
+    let _ = SLICE_HERE.try_with(|slice| {
+        if let Some(slice) = &mut *slice.borrow_mut() {
+            slice.afterwards.extend(wake.take().map(|it| Box::new(it) as _));
+        }
+    });
+    wake.into_iter().for_each(|wake| wake());
+}
+
 fn post_together(mut tasks: VecDeque<Ready>) {
     while let Some(runtime) = tasks.front().map(|ready| ready.metadata().clone()) {
         let its_own;
@@ -95,18 +118,22 @@ struct Slice {
     /// If set, tasks of other runtimes do not join.
     runtime: Option<runtime::Id>,
     queue: VecDeque<Ready>,
+    afterwards: Vec<Box<dyn FnOnce() + Send>>,
 }
 
 impl Slice {
     fn of(queue: VecDeque<Ready>) -> Self {
-        Self { runtime: queue.front().map(|ready| ready.metadata().id()), queue }
+        let runtime = queue.front().map(|ready| ready.metadata().id());
+        Self { runtime, queue, afterwards: Vec::new() }
     }
 
     /// Collects the tasks that are woken during `work`, and returns those that it left.
     fn during(self, work: impl FnOnce()) -> VecDeque<Ready> {
         let outer = SLICE_HERE.replace(Some(self));
         work();
-        SLICE_HERE.replace(outer).unwrap_or_default().queue
+        let ended = SLICE_HERE.replace(outer).unwrap_or_default();
+        ended.afterwards.into_iter().for_each(|wake| wake());
+        ended.queue
     }
 
     fn next() -> Option<Ready> {
@@ -115,21 +142,23 @@ impl Slice {
 }
 
 fn run_slice(run: impl Fn(Ready)) {
-    let end = Instant::now() + SLICE;
+    let (began, outer_has_moved) = (Instant::now(), HAS_MOVED_BULK.replace(false));
     while let Some(ready) = Slice::next() {
         // As in tokio, a panic ends only its own task.
         let _ = catch_unwind(AssertUnwindSafe(|| run(ready)));
-        if Instant::now() >= end || !coop::has_budget_remaining() {
+        let length = if HAS_MOVED_BULK.get() { SLICE } else { LIGHT_SLICE };
+        if began.elapsed() >= length || !coop::has_budget_remaining() {
             break;
         }
     }
+    HAS_MOVED_BULK.set(outer_has_moved);
 }
 
 /// What waking a task does. The caller may hold any lock, so this neither runs nor drops a task.
 fn schedule(ready: Ready) {
     let (id, mut ready) = (ready.metadata().id(), Some(ready));
     let _ = SLICE_HERE.try_with(|slice| {
-        if let Some(Slice { runtime, queue }) = &mut *slice.borrow_mut() {
+        if let Some(Slice { runtime, queue, .. }) = &mut *slice.borrow_mut() {
             queue.extend(ready.take_if(|_| runtime.is_none_or(|own| own == id)));
         }
     });
@@ -228,11 +257,33 @@ mod tests {
 
     #[test]
     fn what_is_left_after_a_slice_goes_back_to_its_runtime() {
+        let bulk = || {
+            note_bulk();
+            // Not a sleep, which may well outlast the longer kind of slice too.
+            let began = Instant::now();
+            while began.elapsed() < SLICE {}
+        };
+        for slow in [bulk, || thread::sleep(LIGHT_SLICE)] {
+            let (runtime, (tell, told)) = (runtime(1), mpsc::channel());
+            let slow = parked(&runtime, slow);
+            let next = parked(&runtime, move || tell.send(thread::current().id()).unwrap());
+            run_woken(|| [slow, next].into_iter().for_each(|wake| wake.send(()).unwrap()));
+            assert_ne!(told.recv_timeout(TIMEOUT).unwrap(), thread::current().id());
+        }
+    }
+
+    #[test]
+    fn what_is_put_off_happens_as_the_slice_ends_even_if_its_task_panics() {
         let (runtime, (tell, told)) = (runtime(1), mpsc::channel());
-        let slow = parked(&runtime, || thread::sleep(2 * SLICE));
-        let next = parked(&runtime, move || tell.send(thread::current().id()).unwrap());
-        run_woken(|| [slow, next].into_iter().for_each(|wake| wake.send(()).unwrap()));
-        assert_ne!(told.recv_timeout(TIMEOUT).unwrap(), thread::current().id());
+        let (later, at_once) = (tell.clone(), tell.clone());
+        let wake = parked(&runtime, move || {
+            after_slice(move || later.send("afterwards").unwrap());
+            tell.send("the task").unwrap();
+            panic!("on purpose");
+        });
+        run_woken(|| wake.send(()).unwrap());
+        after_slice(move || at_once.send("with no slice").unwrap());
+        assert_eq!(Vec::from_iter(told.try_iter()), ["the task", "afterwards", "with no slice"]);
     }
 
     #[test]
@@ -255,7 +306,7 @@ mod tests {
             let ((to_one, at_one), (to_other, at_other)) = (mpsc::channel(), mpsc::channel());
             let one = spawn_on(Handle::current(), meet(to_other, at_one));
             let other = spawn_on(Handle::current(), meet(to_one, at_other));
-            thread::sleep(2 * SLICE);
+            thread::sleep(2 * LIGHT_SLICE);
             (one.await, other.await)
         }));
         assert_eq!(met, Some((Some(true), Some(true))));

@@ -45,6 +45,8 @@ pub(crate) struct Entry {
     pub(super) declines_body: bool,
     /// It has been answered, and ends as busy if its queued blocks lose their credit.
     pub(super) yields_blocks: bool,
+    /// Its server has said that it moves no more than a small body.
+    pub(super) is_small: bool,
     pub(super) turn: Turn,
     /// A head or a block has crossed.
     pub(super) has_begun: bool,
@@ -84,6 +86,7 @@ impl Entry {
             is_starving: false,
             declines_body: false,
             yields_blocks: false,
+            is_small: false,
             turn: Turn::First,
             has_begun: false,
             served_at: 0,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_wire::policy::{Shortage, TICK};
-use keelhaul_wire::{Code, Content, Event, Frame, Side, StreamId, Violation};
+use keelhaul_wire::{BLOCK_SIZE, Code, Content, Event, Frame, Side, StreamId, Violation};
 use tokio::time::Instant;
 
 use super::end::End;
@@ -15,7 +15,7 @@ use super::receiver::Receiver;
 use super::{State, StreamState};
 use crate::budget::{Block, Buffer};
 use crate::socket::Batch;
-use crate::{Error, Loss};
+use crate::{Error, Loss, task};
 
 /// A request that has come from the client.
 #[derive(Debug)]
@@ -40,6 +40,10 @@ impl State {
             match &frame.content {
                 Content::Data { block, .. } => {
                     self.flow.on_received(block.len(), now);
+                    // A request that has only just come has yet to be judged.
+                    if !matches!(opened.last(), Some(Arrival::Opened(new, _)) if *new == id) {
+                        self.note_block(id, block.len());
+                    }
                     if self.liveness.should_acknowledge(now) {
                         self.ping(now);
                     }
@@ -64,6 +68,12 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    fn note_block(&self, id: StreamId, length: usize) {
+        if length == BLOCK_SIZE && self.streams.get(&id).is_none_or(|it| !it.is_small) {
+            task::note_bulk();
+        }
     }
 
     /// Part of a frame has come. On a slow link, a block takes longer than a peer may be silent.
@@ -288,6 +298,7 @@ impl State {
             match &frame.content {
                 Content::Data { block, .. } => {
                     bytes += block.len();
+                    self.note_block(id, block.len());
                     _ = self.stream(id).as_mut().map(StreamState::on_block_sent)
                 }
                 Content::End(_) => _ = self.streams.get_mut(&id).map(|entry| entry.end_sent = true),

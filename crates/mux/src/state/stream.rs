@@ -123,6 +123,7 @@ impl StreamState<'_> {
 
     /// Has the stream's credit come from under `small`, if it has had none yet.
     pub(crate) fn treat_as_small(&mut self, small: &Account) {
+        self.entry.is_small = true;
         if self.wire.expect_small(self.id) {
             self.wakers.wake_driver();
         }
@@ -368,7 +369,7 @@ impl StreamState<'_> {
     /// Closes a server's stream whose request can be repeated.
     pub(crate) fn close_repeatable(&mut self, code: Code, payload: Bytes) {
         self.close(code, payload);
-        self.entry.yields_blocks = true;
+        (self.entry.yields_blocks, self.entry.is_small) = (true, true);
         self.yield_stranded();
     }
 

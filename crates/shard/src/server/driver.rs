@@ -235,7 +235,7 @@ impl<E: Engine> Driver<E> {
         if writes_replies {
             task::run_woken(answer)
         } else {
-            answer()
+            task::wake_together(answer)
         }
         Ok(())
     }

@@ -75,19 +75,23 @@ impl CommitQueue {
     /// Makes a record durable, and then adds it to the index, in place of a damaged one if there
     /// is any. The receiver hears the outcome.
     pub(super) fn submit(
-        &self,
+        self: &Arc<Self>,
         record: Record,
         held_resources: HeldResources,
     ) -> Result<oneshot::Receiver<Result<(), Error>>, Error> {
         let (done, outcome) = oneshot::channel();
-        {
-            let mut queue = self.queue.lock();
-            if queue.closed {
-                return Err(Error::Closed);
-            }
-            queue.commits.push_back(Commit { record, held_resources, done });
+        let mut queue = self.queue.lock();
+        if queue.closed {
+            return Err(Error::Closed);
         }
-        self.arrived.notify_one();
+        queue.commits.push_back(Commit { record, held_resources, done });
+        let is_first = queue.commits.len() == 1;
+        drop(queue);
+        if is_first {
+            // The records that came in one read then share a sync.
+            let commits = Arc::clone(self);
+            task::after_slice(move || _ = commits.arrived.notify_one());
+        }
         Ok(outcome)
     }
 
