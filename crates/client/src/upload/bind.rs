@@ -1,12 +1,20 @@
 //! Binding a put's key to its bucket's generation, before any of the body is read (O-72).
 
 use keelhaul_model::ErrorKind::{ConditionFailed, KeyReused};
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::{Put, request};
 
 use crate::error::Fault;
 use crate::hedge::Goal;
 use crate::operation::{Opening, Operation};
-use crate::{Client, Key, Result};
+use crate::{Client, Key, PutOptions, Result};
+
+/// A proxy gives a key to every put. It leaves the binding of a small one to the gateway, since that body
+/// costs little to send again if the gateway cannot (O-74).
+pub(super) fn is_left_to_the_gateway(options: &PutOptions, size: Option<u64>) -> bool {
+    let is_proxys = options.key.as_ref().is_some_and(|key| key.keeps_refusal);
+    is_proxys && !options.live && size.is_some_and(|size| size <= SMALL_BYTES)
+}
 
 impl Client {
     /// Binds `key`, if the application chose it. One that has a result already is left as it is.

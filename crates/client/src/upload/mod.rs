@@ -81,11 +81,7 @@ impl Client {
         mut options: PutOptions,
     ) -> Result<ObjectInfo> {
         let size = source.size();
-        // A proxy gives a key to every put. It leaves the binding of a small one to the gateway, since that
-        // body costs little to send again if the gateway cannot (O-74).
-        let is_proxys = options.key.as_ref().is_some_and(|key| key.keeps_refusal);
-        let is_brief = !options.live && size.is_some_and(|size| size <= SMALL_BYTES);
-        if part.is_none() && !(is_proxys && is_brief) {
+        if part.is_none() && !bind::is_left_to_the_gateway(&options, size) {
             self.bind_put(bucket, name, &mut options.key).await?;
         }
         let is_key_kept = options.key.is_some();

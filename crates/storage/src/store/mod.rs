@@ -244,7 +244,10 @@ impl Store {
         if let Err(error) = core.charge_index() {
             tracing::error!(%error, "this node takes no new chunks");
         }
+        Self::start_threads(core)
+    }
 
+    fn start_threads(core: Arc<Core>) -> Result<Self, OpenError> {
         let (small_commits, small_thread) = CommitQueue::start(&core, Kind::Small)?;
         let (large_commits, large_thread) =
             CommitQueue::start(&core, Kind::Large).inspect_err(|_| small_commits.close())?;
