@@ -20,7 +20,7 @@ OPTION:
     restart   all servers are killed for 2 s     busy      other programs fill the cores
     many      2,400 connections                  minio     one MinIO ($MINIO) in place of the cluster
     xN        the links are N times as fast      deep      queues of a second
-    paced     the servers have pace_bulk
+    unpaced   the servers have pace_bulk = false
     s3        half of the bulk goes through S3 fronts in the gateways
 
 A scene fails if a p99 is over both three times its control's and 5 ms more than it, if flat bulk keeps

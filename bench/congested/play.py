@@ -45,9 +45,8 @@ def play(scene: Scene, work: Path, keep: Path | None) -> Figures:
     os.environ.update(AWS_EC2_METADATA_DISABLED="true", AWS_REGION="us-east-1")
     os.environ.pop("AWS_CA_BUNDLE", None)
     lay_network(scene)
-    store = (
-        Minio(work) if scene.has("minio") else Cluster(work, scene.has("s3"), scene.has("paced"))
-    )
+    is_paced = not scene.has("unpaced")
+    store = Minio(work) if scene.has("minio") else Cluster(work, scene.has("s3"), is_paced)
     (work / "load.toml").write_text(scene.workload())
     bench = [CLIENT, "bench", f"{work}/load.toml"]
     # This fills the bucket while the links are still wide.

@@ -39,8 +39,8 @@ class Cluster:
         text += '[settings.gateway]\nnode.memory = "1GiB"\nnode.threads = 2\ncache = "0B"\n'
         for role in "storage", "catalog", "keeper":
             text += f'[settings.{role}]\nnode.threads = 2\nnode.memory = "512MiB"\n'
-        if is_paced:
-            text = text.replace("node.threads", "node.pace_bulk = true\nnode.threads")
+        if not is_paced:
+            text = text.replace("node.threads", "node.pace_bulk = false\nnode.threads")
         (work / "topology.toml").write_text(text)
         run([KEELHAUL, "generate", work / "topology.toml", work / "farm"])
         self.target = ["--config", str(work / "farm/client.toml")]

@@ -4,13 +4,25 @@
 //! were sealed as it caught up, the keeper would repair the last, and that would only fill the network more.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{Instant, timeout};
 
 use crate::copies::CaughtUp;
+use crate::node::Node;
 use crate::timers::{DEAD_AFTER, POLL};
+
+/// Whether the wait for these nodes is at our own pacer, and so no fault of theirs. One slow link among fast ones
+/// is that node's fault.
+pub(crate) fn is_network_full<'a>(nodes: impl IntoIterator<Item = &'a Arc<Node>>) -> bool {
+    are_most(nodes, |it| it.is_held_back())
+}
+
+fn are_most<T>(all: impl IntoIterator<Item = T>, is_so: impl Fn(T) -> bool) -> bool {
+    all.into_iter().map(|it| if is_so(it) { 1 } else { -1 }).sum::<i32>() > 0
+}
 
 /// If most members are held back, waits up to `lag` for all to catch up. It waits for none that is late for
 /// another reason. Nor does it for one slow link among fast ones, which is that node's fault. Returns what
@@ -20,7 +32,7 @@ pub(crate) async fn await_held_back<N>(
     is_held_back: impl Fn(&N) -> bool,
     lag: Duration,
 ) -> Duration {
-    if 2 * members.iter().filter(|it| is_held_back(&it.0)).count() <= members.len() {
+    if !are_most(members, |it| is_held_back(&it.0)) {
         return lag;
     }
     let is_excused =

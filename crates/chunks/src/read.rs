@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::client::{StorageClient, for_client};
 use crate::coded::Rows;
+use crate::held_back::is_network_full;
 use crate::node::{Node, Timer};
 use crate::timers::REQUEST_TIMEOUT;
 use crate::wanted::Wanted;
@@ -97,7 +98,8 @@ impl StorageClient {
             let hedge_delay = if untried.len() > 0 { hedging.delay() } else { REQUEST_TIMEOUT };
             let mut next = timeout_at(context.step_deadline(hedge_delay), attempts.next()).await;
             let may_hedge = || untried.len() > 0 && !context.is_expired();
-            if next.is_err() && may_hedge() && !hedging.permits() {
+            let is_held_back = || !context.priority.is_small() && is_network_full(nodes);
+            if next.is_err() && may_hedge() && (is_held_back() || !hedging.permits()) {
                 let deadline = context.step_deadline(hedging.further_delay());
                 next = timeout_at(deadline, attempts.next()).await;
             }

@@ -114,10 +114,12 @@ impl Writer {
         self.live.iter_mut().for_each(|live| live.preview(position, bytes.clone()));
     }
 
-    /// Notes that the body's sender has so many more blocks ready, which may make a burst.
-    pub fn announce(&mut self, blocks: impl FnOnce() -> u32) {
+    /// Notes that the body's sender has so many more blocks ready, which may make a burst, and whether they
+    /// wait at our own pacer.
+    pub fn announce(&mut self, blocks: impl FnOnce() -> (u32, bool)) {
         if let Some(coding) = &mut self.coding {
-            coding.striper.announce(blocks());
+            let (blocks, is_held_back) = blocks();
+            coding.striper.announce(blocks, is_held_back);
         }
     }
 

@@ -167,7 +167,7 @@ async fn rewrite(
         if source.is_done() {
             last = blocks;
         } else {
-            writer.announce(|| (sum.size - size).div_ceil(BLOCK_SIZE as u64) as u32);
+            writer.announce(|| ((sum.size - size).div_ceil(BLOCK_SIZE as u64) as u32, false));
             writer.write(blocks)?;
         }
     }

@@ -325,7 +325,7 @@ impl Intake<'_> {
                     if self.has_ended().await? {
                         return Ok(());
                     }
-                    writer.announce(|| stream.peer_wants());
+                    writer.announce(|| (stream.peer_wants(), stream.is_held_back()));
                     if !self.blocks.is_empty() {
                         writer.write(mem::take(&mut self.blocks))?;
                     }

@@ -49,11 +49,9 @@ pub struct Config {
     /// Which code encrypts and decrypts its TLS records.
     #[serde(default)]
     pub tls_records: RecordLayer,
-    /// Holds bulk back while the network has a queue, which on a full link cuts the p99 of small operations
-    /// from a second to tens of milliseconds. It is off because it takes a network's jitter for a queue: on
-    /// virtual machines it cost three quarters of the bulk. Turn it on where an idle round trip varies by well
-    /// under a millisecond. See `journal/runs/sixteen-machines.md`.
-    #[serde(default)]
+    /// Holds bulk back while the network has a queue, so that small operations stay quick on a full link.
+    /// Without it, bulk gains up to a tenth there. See `docs/design/pacing.md`.
+    #[serde(default = "yes", skip_serializing_if = "is_yes")]
     pub pace_bulk: bool,
     /// Takes up a cluster that is two or more levels behind this program, which saves installing the releases
     /// between. It is off because an older node that still runs could not read what this one writes, and
@@ -79,6 +77,14 @@ impl Config {
 /// Reads a number of worker threads, which cannot be 0.
 pub fn threads<'de, D: Deserializer<'de>>(from: D) -> Result<Option<usize>, D::Error> {
     Ok(Option::<NonZeroUsize>::deserialize(from)?.map(usize::from))
+}
+
+fn yes() -> bool {
+    true
+}
+
+fn is_yes(value: &bool) -> bool {
+    *value
 }
 
 fn is_first(generation: &u64) -> bool {

@@ -107,6 +107,23 @@ impl Basics {
         })
     }
 
+    fn encode_pacing(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
+        for (way, it) in ["sent", "received"].into_iter().zip(self.budget.pacing()) {
+            let name = |name| format!("keelhaul_paced_{way}_{name}");
+            let help = "Blocks of bulk that took turns, because the network had a queue";
+            encode(encoder, &name("blocks"), help, ConstCounter::new(it.blocks))?;
+            for (suffix, help, value) in [
+                ("window_blocks", "How many may be on their way", it.window),
+                ("reserve_blocks", "How many are kept in the queue", it.reserve),
+                ("delay_seconds", "How long they wait there", it.delay),
+                ("foreign_seconds", "How much of that remains when bulk pauses", it.foreign),
+            ] {
+                encode(encoder, &name(suffix), help, ConstGauge::new(value))?;
+            }
+        }
+        Ok(())
+    }
+
     fn encode_process(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
         let stat = fs::read_to_string("/proc/self/stat").unwrap_or_default();
         // Numbered as in proc(5). The second field, the command, may itself hold anything.
@@ -137,11 +154,7 @@ impl Basics {
 impl Collector for Basics {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_budget(&mut encoder)?;
-        for (way, blocks) in ["sent", "received"].into_iter().zip(self.budget.blocks_paced()) {
-            let name = format!("keelhaul_paced_{way}_blocks");
-            let help = "Blocks of bulk that took turns, because the network had a queue";
-            encode(&mut encoder, &name, help, ConstCounter::new(blocks))?;
-        }
+        self.encode_pacing(&mut encoder)?;
         let could_start = ConstGauge::new(i64::from(next_start::obstacle().is_none()));
         let help = "0 if its config or keys are no longer good for a start";
         encode(&mut encoder, "keelhaul_could_start", help, could_start)?;

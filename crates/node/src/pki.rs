@@ -182,7 +182,7 @@ impl Authority {
             threads: None,
             metrics_token_file: None,
             tls_records: Default::default(),
-            pace_bulk: false,
+            pace_bulk: true,
             skip_levels: false,
         })
     }

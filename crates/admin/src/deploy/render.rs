@@ -128,7 +128,7 @@ fn defaults(
         memory: memory_share(topology, node),
         threads: thread_share(topology, node),
         tls_records: Default::default(),
-        pace_bulk: false,
+        pace_bulk: true,
         skip_levels: false,
     };
     let mut fields = vec![("node", Value::try_from(common)?)];

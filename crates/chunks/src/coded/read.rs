@@ -13,6 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::Recovery;
 use crate::client::StorageClient;
+use crate::held_back::is_network_full;
 use crate::node::{Node, Preference};
 use crate::scope::RequestScope;
 use crate::timers::REQUEST_TIMEOUT;
@@ -96,8 +97,10 @@ impl CellRead<'_> {
         let mut direct = pin!(self.storage.race(wanted, holders, lease, self.account));
         let hedging = self.storage.hedging(self.scope.context.priority);
         let mut result = timeout(hedging.delay(), &mut direct).await;
+        let is_held_back =
+            || self.sources().is_ok_and(|all| is_network_full(all.iter().map(|it| &it.1)));
         // Decoding is a read of so many nodes.
-        if result.is_err() && !(0..self.needed()).all(|_| hedging.permits()) {
+        if result.is_err() && (is_held_back() || !(0..self.needed()).all(|_| hedging.permits())) {
             result = timeout(hedging.further_delay(), &mut direct).await;
         }
         match result {

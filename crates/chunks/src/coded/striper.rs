@@ -39,6 +39,10 @@ const BURST_TIME: Duration = Duration::from_millis(100);
 /// codes less.
 const LATE_AFTER: Duration = Duration::from_millis(250);
 
+/// A stripe whose blocks wait at our own pacer gets another [`STALL`] so many times. Copies would take twice as
+/// much of a network that is full. More would hold its memory for longer.
+const MOST_REPRIEVES: u8 = 4;
+
 /// After a stripe has come to nothing, bursts are ignored for a time that doubles from [`STALL`] up to
 /// so many times that. Otherwise a client whose bursts are too small would get a chunk for each.
 const MAX_BACKOFF_STALLS: u8 = 30;
@@ -75,6 +79,8 @@ pub(crate) struct Striper {
     recent: (Instant, u32),
     /// How many more the sender says that it has ready.
     announced: u32,
+    /// Whether those wait at our own pacer, and how often that has put off this stripe's end.
+    held_back: (bool, u8),
     /// No more blocks may come until those that are here are durable.
     is_flushing: bool,
     has_coded: bool,
@@ -106,6 +112,7 @@ impl Striper {
             state: if has_coded || is_large { State::Between } else { State::Copying },
             recent: (now, 0),
             announced: 0,
+            held_back: (false, 0),
             is_flushing: false,
             has_coded,
             charge: None,
@@ -138,8 +145,8 @@ impl Striper {
         }
     }
 
-    pub(crate) fn announce(&mut self, blocks: u32) {
-        self.announced = blocks;
+    pub(crate) fn announce(&mut self, blocks: u32, is_held_back: bool) {
+        (self.announced, self.held_back.0) = (blocks, is_held_back);
     }
 
     /// Has what is here go on without waiting for more.
@@ -231,7 +238,13 @@ impl Striper {
         }
         if is_stalled {
             ready!(timer.poll_unpin(context));
+            if mem::take(&mut self.held_back.0) && self.held_back.1 < MOST_REPRIEVES {
+                self.held_back.1 += 1;
+                timer.as_mut().reset(Instant::now() + STALL);
+                return self.poll_filling(storage, context);
+            }
         }
+        self.held_back.1 = 0;
         let State::Filling(mut stripe, _) = mem::replace(&mut self.state, State::Between) else {
             return Poll::Pending;
         };

@@ -25,7 +25,7 @@ use std::{fmt, mem};
 use keelhaul_queue::Backlog;
 use keelhaul_wire::BLOCK_SIZE;
 use keelhaul_wire::policy::SlotController;
-use keelhaul_wire::policy::{Crowds, Direction};
+use keelhaul_wire::policy::{Crowds, Direction, PaceReport};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
@@ -220,11 +220,11 @@ impl Budget {
             lent: loan::Lent::default(),
             crowds: Crowds::default(),
             pace_clock: PaceClock::new(),
-            paces: AtomicBool::new(false),
+            paces: AtomicBool::new(true),
         }))
     }
 
-    /// Whether its later connections may hold bulk back while the network has a queue. At first they may not.
+    /// Whether its later connections may hold bulk back while the network has a queue. At first they may.
     pub fn set_pacing(&self, is_on: bool) {
         self.0.paces.store(is_on, Relaxed);
     }
@@ -237,9 +237,10 @@ impl Budget {
         self.0.pace_clock
     }
 
-    /// How many blocks of bulk its connections have held to a pace: those sent, and those received.
-    pub fn blocks_paced(&self) -> [u64; 2] {
-        [Direction::Out, Direction::In].map(|direction| self.0.crowds.blocks_paced(direction))
+    /// How its connections' bulk is paced: what they send, and what they receive.
+    pub fn pacing(&self) -> [PaceReport; 2] {
+        let now = self.0.pace_clock.now();
+        [Direction::Out, Direction::In].map(|direction| self.0.crowds.report(direction, now))
     }
 
     pub(crate) fn crowds(&self) -> &Crowds {

@@ -97,6 +97,11 @@ impl Stream {
         self.with(|state| state.peer_wants())
     }
 
+    /// Whether those wait at our own pacer. Whatever judges the peer by its speed must ask this first.
+    pub fn is_held_back(&self) -> bool {
+        self.with(|state| state.is_held_back())
+    }
+
     /// How many blocks the peer has been given credit for, that have yet to arrive.
     pub fn peer_credit(&self) -> u32 {
         self.with(|state| state.entry.peer_credit())

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 pub use self::allowance::AllowanceController;
 pub use self::backlog::BacklogController;
-pub use self::pace::{Crowds, Direction, Mark, Pacer};
+pub use self::pace::{Crowds, Direction, Mark, PaceReport, Pacer};
 pub use self::slots::{SlotController, SlotDemand};
 pub use self::window::{Bounds, Occupancy, WindowController};
 

@@ -249,7 +249,7 @@ impl Settings {
                 RecordLayer::InPlace,
                 RecordLayer::Rustls,
             ]),
-            paces_bulk: false,
+            paces_bulk: true,
             share_domains: true,
             gateway_memory_mib: dice.pick(&[32, 32, 256]),
             cache_mib: Some(0),

@@ -5,32 +5,41 @@
 //! queue by chance. So they take turns in one window: tenants in a ring, and each tenant's in order.
 
 use std::collections::VecDeque;
-use std::mem;
 use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
-use super::Direction;
 use super::lane::{CALM_FOR, Lane, Sample, WIDE, target};
+use super::reserve::Reserve;
+use super::{Direction, PaceReport};
 
 /// Paths whose round trips differ much do not share a window. Each of these begins another class.
 const DISTANCES: [f64; 3] = [0.003, 0.012, 0.048];
 
-/// How many of its own blocks a crowd keeps in the queue. Fewer leave the link idle more often.
+/// How many of its own blocks a crowd keeps in the queue at least. Fewer leave the link idle more often.
 const OWN_BLOCKS: f64 = 0.5;
 
 /// The most blocks in one turn, which fill one write.
-const LONGEST_TURN: u32 = 16;
+pub(super) const LONGEST_TURN: u32 = 16;
 
 /// All of one process's shared windows.
 #[derive(Clone, Debug, Default)]
 pub struct Crowds(Arc<[[Mutex<Crowd>; DISTANCES.len() + 1]; 2]>);
 
 impl Crowds {
-    /// How many blocks have had to take turns, in each direction.
-    pub fn blocks_paced(&self, direction: Direction) -> u64 {
-        (0..=DISTANCES.len()).map(|class| self.lock(direction, class).blocks).sum()
+    /// The figures of one direction.
+    pub fn report(&self, direction: Direction, now: f64) -> PaceReport {
+        let mut report = PaceReport::default();
+        for class in 0..=DISTANCES.len() {
+            let Crowd { lane, blocks, .. } = &*self.lock(direction, class);
+            report.blocks += blocks;
+            if now - lane.sampled_at < 1.0 + lane.round && lane.window > report.window {
+                (report.window, report.reserve) = (lane.window, lane.reserve.blocks);
+                (report.delay, report.foreign) = (lane.level, lane.foreign.max(lane.reserve.floor));
+            }
+        }
+        report
     }
 
     pub(super) fn class_of(base: f64) -> usize {
@@ -73,7 +82,7 @@ pub(super) struct Crowd {
 impl Default for Crowd {
     fn default() -> Self {
         Self {
-            lane: Lane::new(0.0, 0.001, 0.0),
+            lane: Lane::new(0.0, 0.001, Reserve::new(OWN_BLOCKS), 0.0),
             blocks: 0,
             lines: VecDeque::new(),
             alarmed_at: 0.0,
@@ -96,7 +105,9 @@ impl Crowd {
     /// Makes room for a connection that has been moving a `window` in each `round`.
     pub(super) fn admit(&mut self, window: f64, round: f64, has_found_queue: bool, now: f64) {
         if !self.is_pressed(now) && now - self.lane.sampled_at > 1.0 {
-            self.lane.flight = mem::replace(&mut self.lane, Lane::new(window, round, now)).flight;
+            let Lane { flight, reserve, .. } = self.lane;
+            self.lane = Lane::new(window, round, reserve, now);
+            self.lane.flight = flight;
         } else {
             self.lane.window += (window - 2.0).max(0.0);
         }
@@ -140,7 +151,7 @@ impl Crowd {
         waker: &Waker,
         now: f64,
     ) -> Result<u32, Arc<Ticket>> {
-        if self.lines.is_empty() && self.lane.room() > 0 {
+        if self.lines.is_empty() && self.lane.has_room_for(self.turn().min(wanted)) {
             let given = wanted.min(self.lane.room()).min(self.turn().max(WIDE as u32 / 4));
             self.lane.flight += given;
             return Ok(given);
@@ -171,8 +182,7 @@ impl Crowd {
         if !self.lines.is_empty() {
             self.lane.on_limited(now);
         }
-        let delay = self.lane.filtered(sample.delay, 3);
-        self.lane.adjust(Sample { delay, ..sample }, OWN_BLOCKS, 0.0, now);
+        self.lane.adjust(sample, 3, 0.0, now);
     }
 
     /// The delay that its members usually meet, unless that is too short to tell anything by.
@@ -184,7 +194,7 @@ impl Crowd {
     pub(super) fn free(&mut self, blocks: u32, woken: &mut Vec<Waker>) {
         self.lane.flight -= blocks;
         let turn = self.turn();
-        while self.lane.room() >= turn.min(self.lane.room() + self.lane.flight)
+        while self.lane.has_room_for(turn)
             && let Some(mut line) = self.lines.pop_front()
             && let Some(ticket) = line.pop_front()
         {

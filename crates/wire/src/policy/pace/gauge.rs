@@ -34,6 +34,12 @@ impl Gauge {
         self.kernel.map(|it| it.1).or(self.least_ping).unwrap_or(0.0).min(1.0)
     }
 
+    /// The queues of both directions together, by the latest transits.
+    pub(super) fn both(&self) -> Option<f64> {
+        let [Some((_, out)), Some((_, back))] = self.transits else { return None };
+        Some((out + back - self.least_sum?).max(0.0))
+    }
+
     pub(super) fn has_transits(&self) -> bool {
         self.transits.iter().any(Option::is_some)
     }

@@ -8,6 +8,7 @@
 mod crowd;
 mod gauge;
 mod lane;
+mod reserve;
 mod terms;
 mod way;
 
@@ -16,7 +17,7 @@ use std::task::Waker;
 pub use self::crowd::Crowds;
 use self::gauge::Gauge;
 use self::lane::{WIDE, target};
-pub use self::terms::{Direction, Mark};
+pub use self::terms::{Direction, Mark, PaceReport};
 use self::way::{Setting, Way};
 
 /// A queue counts as standing once it has been this much over the target, for so long and so many samples.
@@ -30,6 +31,9 @@ const PROBE_AFTER: f64 = 0.02;
 
 /// For how long a wait here explains that something is late.
 const LATELY: f64 = 0.5;
+
+/// Beside a queue this long, credit from before it was found is taken back. On a narrow link it may last many seconds.
+const LONG_QUEUE: f64 = 0.03;
 
 /// How often TCP's figures are worth reading again.
 const KERNEL_EVERY: f64 = 0.01;
@@ -83,6 +87,13 @@ impl Pacer {
     /// How much credit a stream may get beyond what its sender has asked for. Asking takes a round trip.
     pub fn credit_ahead(&self) -> u32 {
         self.window(Direction::In).filter(|it| f64::from(*it) > WIDE).unwrap_or(0)
+    }
+
+    /// While the way in has a long queue, the most credit that a stream should keep of what it was given before.
+    pub fn most_unspent(&self) -> Option<u32> {
+        let way = self.ways[Direction::In as usize].as_ref()?;
+        let is_long = way.lane.level - way.lane.foreign > LONG_QUEUE + self.gauge.base();
+        is_long.then_some(2 * way.lane.window as u32 + 16)
     }
 
     /// Says that bulk is waiting, and gives how many blocks may go, if there is a limit. With none, it is
@@ -217,11 +228,11 @@ impl Pacer {
     fn on_delays(&mut self, delays: [Option<f64>; 2], now: f64) {
         for (direction, delay) in [Direction::Out, Direction::In].into_iter().zip(delays) {
             let Some(delay) = delay else { continue };
-            let by_kernel = self.gauge.kernel_delay();
+            let (by_kernel, both) = (self.gauge.kernel_delay(), self.gauge.both());
             let (way, watch, at) = self.parts(direction, now);
             if let Some(way) = way {
                 watch.sampled_at = now;
-                way.on_delay(delay, by_kernel);
+                way.on_delay(delay, both.unwrap_or(2.0 * delay), by_kernel);
                 continue;
             }
             let (over, span, samples) = STANDING;

@@ -19,3 +19,18 @@ pub enum Mark {
     /// That a stream's credit up to this count has been spent.
     Credit(StreamId, u64),
 }
+
+/// How one direction of a process is paced. All but `blocks` are of its widest shared window, and zero while it has none.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PaceReport {
+    /// How many blocks have had to take turns.
+    pub blocks: u64,
+    /// How many may be on their way.
+    pub window: f64,
+    /// How many of those it keeps in the queue.
+    pub reserve: f64,
+    /// The seconds that they usually wait there.
+    pub delay: f64,
+    /// How many of those remained when bulk last paused.
+    pub foreign: f64,
+}

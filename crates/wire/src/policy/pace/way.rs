@@ -5,8 +5,9 @@ use std::mem;
 use std::sync::Arc;
 use std::task::Waker;
 
-use super::crowd::{Crowd, Crowds, Ticket};
+use super::crowd::{Crowd, Crowds, LONGEST_TURN, Ticket};
 use super::lane::{CALM_FOR, Lane, Sample, WIDE, WIDEST, target};
+use super::reserve::{Reserve, Usual};
 use super::{Direction, Mark};
 
 /// After so long in the crowd's line, one block goes without a turn.
@@ -15,7 +16,7 @@ const LONGEST_WAIT: f64 = 2.0;
 /// A queue of its own looks like the crowd's, until it is held back. So one that has left stays away this long.
 const APART_FOR: f64 = 1.0;
 
-/// How many of its own blocks a connection keeps in a queue. It is more than a crowd does, so that if the queue is the
+/// How many of its own blocks a connection keeps in a queue at least. It is more than a crowd does, so that if the queue is the
 /// crowd's, that window is the narrower.
 const OWN_BLOCKS: f64 = 0.7;
 
@@ -52,6 +53,9 @@ pub(super) struct Way {
     pub(super) lane: Lane,
     /// The latest that has been measured. Until there is one, it only follows the crowd.
     delay: Option<f64>,
+    /// The same of both directions together.
+    both: f64,
+    usual: Usual,
     /// Whether it meets the crowd's queue, and so takes turns in its window.
     is_member: bool,
     /// When it was last found not to.
@@ -87,13 +91,15 @@ impl Way {
             (Crowds::class_of(at.base), (at.base + delay.unwrap_or(0.0)).max(1e-4));
         let mut crowd = at.crowds.lock(direction, class);
         crowd.admit(window, round, delay.is_some(), at.now);
-        let mut lane = Lane::new(window, round, at.now);
+        let mut lane = Lane::new(window, round, Reserve::new(OWN_BLOCKS), at.now);
         lane.queued_at = crowd.lane.queued_at;
         Self {
             direction,
             class,
             lane,
             delay,
+            both: 0.0,
+            usual: Usual::default(),
             is_member: true,
             left_at: 0.0,
             prelude: Some((at.now, 0)).filter(|_| direction == Direction::In),
@@ -112,7 +118,8 @@ impl Way {
     /// A transit also counts a wait in the sender's kernel, as for a lost packet or a peer that does not read.
     /// TCP's round trip does not, and so bounds it. But that is an average, which lags when few blocks go, and
     /// on a short path so few never wait.
-    pub(super) fn on_delay(&mut self, delay: f64, by_kernel: f64) {
+    pub(super) fn on_delay(&mut self, delay: f64, both: f64, by_kernel: f64) {
+        self.both = both;
         self.delay = Some(match self.class {
             0 if self.lane.window <= WIDE => delay,
             0 => delay.min(2.0 * by_kernel),
@@ -160,7 +167,9 @@ impl Way {
     }
 
     fn ask_afresh(&mut self, waker: &Waker, at: &Setting<'_>) {
-        let room = self.lane.room();
+        // Each turn costs a write and a wake-up at both ends, however few its blocks.
+        let turn = ((self.lane.window / 4.0) as u32).clamp(1, LONGEST_TURN);
+        let room = if self.lane.has_room_for(turn) { self.lane.room() } else { 0 };
         self.is_early = room > 0 && at.now < self.next_at;
         if room == 0 || self.is_early {
             return self.lane.on_limited(at.now);
@@ -245,12 +254,11 @@ impl Way {
         match self.delay {
             _ if arrived == 0 => {}
             Some(delay) => {
-                let (base, unqueued) = (at.base, took - delay);
-                self.adjust(
-                    Sample { blocks: arrived, took, delay, base, unqueued },
-                    &mut crowd,
-                    at.now,
-                );
+                let (base, since) = (at.base, at.now - self.lane.sampled_at);
+                let (usual, dip) = self.usual.compare([delay, self.both], since, self.lane.round);
+                let (blocks, unqueued, hosts) = (arrived, took - delay, took - self.both - base);
+                let sample = Sample { blocks, took, delay, base, unqueued, hosts, usual, dip };
+                self.adjust(sample, &mut crowd, at.now);
             }
             None => {
                 let Lane { window, round, queued_at, .. } = crowd.lane;
@@ -267,14 +275,14 @@ impl Way {
         if self.is_member {
             crowd.adjust(Sample { took: sample.took.min(self.patience), ..sample }, now);
             self.lane.queued_at = self.lane.queued_at.max(crowd.lane.queued_at);
+            self.lane.reserve.follow(&crowd.lane.reserve);
             foreign = crowd.lane.foreign;
             if crowd.lane.is_paused() {
                 self.lane.skip_pause(now);
             }
         }
         self.patience = crowd.patience(sample.base);
-        let delay = self.lane.filtered(sample.delay, if self.lane.window > WIDE { 3 } else { 1 });
-        self.lane.adjust(Sample { delay, ..sample }, OWN_BLOCKS, foreign, now);
+        self.lane.adjust(sample, if self.lane.window > WIDE { 3 } else { 1 }, foreign, now);
 
         if let Some(level) = crowd.telling_level(sample.base).filter(|_| crowd.is_pressed(now)) {
             let (own, theirs) = self.levels.get_or_insert((level, level));

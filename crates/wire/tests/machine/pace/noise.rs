@@ -1,0 +1,51 @@
+//! A delay that bulk does not cause must not cost it its rate.
+
+use keelhaul_wire::policy::Direction::{In, Out};
+
+use super::network::{Link, NEAR, Network, Path, Stalls};
+
+/// Requires 90% of what TCP alone carries, and a queue whose p99 is under so many milliseconds, where TCP's is 100.
+#[track_caller]
+fn check(link: &Link, path: Path, p99: f64) {
+    for (direction, (processes, each)) in
+        [Out, In].into_iter().flat_map(|it| [(1, 1), (1, 6), (3, 16), (24, 4)].map(|n| (it, n)))
+    {
+        let [alone, paced] = [false, true].map(|has_pacer| {
+            let tcp_window = (link.blocks_in(0.1) / (processes * each) as u32).max(4);
+            let path = Path { direction, has_pacer, tcp_window, ..path };
+            let paths = (0..processes * each).map(|n| Path { process: n % processes, ..path });
+            let mut network = Network::of(vec![link.clone()], paths);
+            network.run(4.0);
+            network.run(6.0)
+        });
+        let (kept, fair) = (paced.used() / alone.used(), paced.used() / paced.shares.len() as f64);
+        let least = paced.shares.iter().copied().fold(1.0, f64::min) / fair;
+        assert!(
+            kept > 0.9 && least > 0.15 && paced.p99 < p99,
+            "{direction:?}, {processes} of {each}: kept {kept}, least {least}, p99 {}",
+            paced.p99
+        );
+    }
+}
+
+#[test]
+fn t_71_jitter_is_not_taken_for_a_queue() {
+    check(&Link::switch(2000.0), Path { jitter: (0.0, 0.001), ..NEAR }, 6.0);
+}
+
+#[test]
+fn t_71_nor_is_a_path_that_was_once_quicker() {
+    check(&Link::switch(2000.0), Path { jitter: (0.001, 0.0001), ..NEAR }, 6.0);
+}
+
+#[test]
+fn t_71_a_process_that_stalls_keeps_enough_in_the_queue() {
+    check(&Link::switch(400.0), Path { stalls: Stalls(0.004, 0.3), host: 0.005, ..NEAR }, 25.0);
+}
+
+#[test]
+fn t_71_a_tunnel_whose_delay_rises_with_its_load_is_kept_busy() {
+    let path =
+        Path { round_trip: 0.0013, jitter: (0.0002, 0.0005), stalls: Stalls(0.002, 0.2), ..NEAR };
+    check(&Link::tunnel(3000.0, Stalls(0.002, 0.2)), path, 30.0);
+}
