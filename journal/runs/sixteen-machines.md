@@ -46,7 +46,7 @@ The p99 is 1.5 to 1.9 times that with no bulk, against 11 to 37 times for the ol
 26 ms at 206 MB/s, as below.
 
 What to try next: measure the path's own noise during the pauses, and add it to the target; or stop narrowing a window once that no longer shortens the delay. Give the model
-of links in `crates/wire/tests/machine/pace.rs` jitter first, so that it shows this failure.
+of links in `crates/wire/tests/machine/pace` jitter first, so that it shows this failure.
 
 ## Faults
 
