@@ -92,7 +92,7 @@ impl Pacer {
     /// While the way in has a long queue, the most credit that a stream should keep of what it was given before.
     pub fn most_unspent(&self) -> Option<u32> {
         let way = self.ways[Direction::In as usize].as_ref()?;
-        let is_long = way.lane.level - way.lane.foreign > LONG_QUEUE + self.gauge.base();
+        let is_long = way.delay? > LONG_QUEUE + self.gauge.base();
         is_long.then_some(2 * way.lane.window as u32 + 16)
     }
 

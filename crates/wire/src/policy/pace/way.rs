@@ -52,7 +52,7 @@ pub(super) struct Way {
     pub(super) class: usize,
     pub(super) lane: Lane,
     /// The latest that has been measured. Until there is one, it only follows the crowd.
-    delay: Option<f64>,
+    pub(super) delay: Option<f64>,
     /// The same of both directions together.
     both: f64,
     usual: Usual,
