@@ -18,7 +18,7 @@ const SHRINKING: [f64; 2] = [1.0, 0.1];
 const USUAL_BLOCKS: f64 = 30.0;
 
 /// The queue that is called for by each second of the hosts' own time, of the floor, and of software on the path.
-const FOR_NOISE: [f64; 3] = [0.4, 2.0, 10.0];
+const FOR_NOISE: [f64; 3] = [0.4, 2.0, 14.0];
 
 /// The most seconds for which one sample stands, and the most of it that is put down to the hosts.
 const LONGEST_GAP: f64 = 0.05;
