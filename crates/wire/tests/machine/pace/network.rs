@@ -13,33 +13,33 @@ const START: f64 = 1_700_000_001.0;
 
 /// A connection that always has bulk to move, through one link.
 #[derive(Clone, Copy)]
-pub struct Path {
-    pub process: usize,
-    pub tenant: u64,
-    pub link: usize,
+pub(super) struct Path {
+    pub(super) process: usize,
+    pub(super) tenant: u64,
+    pub(super) link: usize,
     /// The link in whose queue its answers and its credit wait, if any.
-    pub back: Option<usize>,
-    pub direction: Direction,
-    pub round_trip: f64,
+    pub(super) back: Option<usize>,
+    pub(super) direction: Direction,
+    pub(super) round_trip: f64,
     /// The longest that the peer takes to answer.
-    pub host: f64,
+    pub(super) host: f64,
     /// How far the peer's clock is ahead, and how fast that grows.
-    pub clock: (f64, f64),
+    pub(super) clock: (f64, f64),
     /// What the peer adds to the transit of the bulk.
-    pub lie: f64,
-    pub sends_times: bool,
+    pub(super) lie: f64,
+    pub(super) sends_times: bool,
     /// What TCP would keep in flight. With no `pacer`, that is the only limit.
-    pub tcp_window: u32,
-    pub has_pacer: bool,
+    pub(super) tcp_window: u32,
+    pub(super) has_pacer: bool,
     /// What each crossing takes beyond the shortest ever: at least the first, and on average the second more.
-    pub jitter: (f64, f64),
+    pub(super) jitter: (f64, f64),
     /// When the process that paces does not run.
-    pub stalls: Stalls,
+    pub(super) stalls: Stalls,
 }
 
 /// Time is cut into slices of so many seconds, of which this part is lost.
 #[derive(Clone, Copy)]
-pub struct Stalls(pub f64, pub f64);
+pub(super) struct Stalls(pub(super) f64, pub(super) f64);
 
 impl Stalls {
     const NONE: Self = Self(1.0, 0.0);
@@ -61,7 +61,7 @@ fn fraction(seed: u64) -> f64 {
 
 /// Queues in a row. A switch is one, which never falters. A tunnel has a program at each end, which does.
 #[derive(Clone)]
-pub struct Link {
+pub(super) struct Link {
     block_time: f64,
     /// When each will be idle.
     stages: Vec<f64>,
@@ -71,16 +71,16 @@ pub struct Link {
 }
 
 impl Link {
-    pub fn switch(mbit: f64) -> Self {
+    pub(super) fn switch(mbit: f64) -> Self {
         let block_time = BLOCK_SIZE as f64 * 8e-6 / mbit;
         Self { block_time, stages: vec![START], stalls: Stalls::NONE, is_rough: false }
     }
 
-    pub fn tunnel(mbit: f64, stalls: Stalls) -> Self {
+    pub(super) fn tunnel(mbit: f64, stalls: Stalls) -> Self {
         Self { stages: vec![START; 2], stalls, is_rough: true, ..Self::switch(mbit) }
     }
 
-    pub fn blocks_in(&self, seconds: f64) -> u32 {
+    pub(super) fn blocks_in(&self, seconds: f64) -> u32 {
         (seconds / self.block_time) as u32
     }
 
@@ -107,7 +107,7 @@ fn exponential(seed: u64) -> f64 {
     -(1.0 - fraction(seed)).ln()
 }
 
-pub const NEAR: Path = Path {
+pub(super) const NEAR: Path = Path {
     process: 0,
     tenant: 0,
     link: 0,
@@ -124,9 +124,9 @@ pub const NEAR: Path = Path {
     stalls: Stalls::NONE,
 };
 
-pub struct Connection {
-    pub path: Path,
-    pub pacer: Pacer,
+pub(super) struct Connection {
+    pub(super) path: Path,
+    pub(super) pacer: Pacer,
     waker: Waker,
     sent: u64,
     arrived: u64,
@@ -156,10 +156,10 @@ impl Wake for Woken {
     }
 }
 
-pub struct Network {
+pub(super) struct Network {
     now: f64,
     links: Vec<Link>,
-    pub connections: Vec<Connection>,
+    pub(super) connections: Vec<Connection>,
     events: BinaryHeap<Reverse<(u64, usize, Event)>>,
     woken: Arc<Mutex<Vec<usize>>>,
     noise: u64,
@@ -168,30 +168,30 @@ pub struct Network {
 
 /// What happened in some time.
 #[derive(Debug)]
-pub struct Figures {
+pub(super) struct Figures {
     /// The queue that a small request would have met at the first link, in milliseconds.
-    pub p99: f64,
+    pub(super) p99: f64,
     /// The part of its link that each connection had.
-    pub shares: Vec<f64>,
+    pub(super) shares: Vec<f64>,
 }
 
 impl Figures {
-    pub fn used(&self) -> f64 {
+    pub(super) fn used(&self) -> f64 {
         self.shares.iter().sum()
     }
 
     #[track_caller]
-    pub fn check(&self, p99: f64, used: f64) {
+    pub(super) fn check(&self, p99: f64, used: f64) {
         assert!(self.p99 < p99 && self.used() > used, "{} ms, {}", self.p99, self.used());
     }
 }
 
 impl Network {
-    pub fn new(mbits: &[f64], paths: impl IntoIterator<Item = Path>) -> Self {
+    pub(super) fn new(mbits: &[f64], paths: impl IntoIterator<Item = Path>) -> Self {
         Self::of(mbits.iter().copied().map(Link::switch).collect(), paths)
     }
 
-    pub fn of(links: Vec<Link>, paths: impl IntoIterator<Item = Path>) -> Self {
+    pub(super) fn of(links: Vec<Link>, paths: impl IntoIterator<Item = Path>) -> Self {
         let (woken, crowds) = (Arc::default(), [(); 32].map(|()| Crowds::default()));
         let connections = Vec::from_iter(paths.into_iter().enumerate().map(|(id, path)| {
             let mut pacer = Pacer::new(crowds[path.process].clone(), path.tenant);
@@ -245,7 +245,7 @@ impl Network {
         path.back.map_or(0.0, |it| self.links[it].queue(self.now)) + self.jitter(path)
     }
 
-    pub fn run(&mut self, seconds: f64) -> Figures {
+    pub(super) fn run(&mut self, seconds: f64) -> Figures {
         let before = Vec::from_iter(self.connections.iter().map(|it| it.arrived));
         let (began, mut queues) = (self.now, Vec::new());
         for step in 1..=(seconds * 1000.0) as u32 {
@@ -333,7 +333,7 @@ impl Network {
         it.pacer.on_pong(to, now);
     }
 
-    pub fn poll(&mut self, id: usize) {
+    pub(super) fn poll(&mut self, id: usize) {
         let now = self.now;
         loop {
             let it = &mut self.connections[id];
