@@ -78,7 +78,7 @@ pub(crate) struct Striper {
     /// When the latest blocks began to come, and how many have since.
     recent: (Instant, u32),
     /// How many more the sender says that it has ready.
-    announced: u32,
+    announced: u16,
     /// Whether those wait at our own pacer, and how often that has put off this stripe's end.
     held_back: (bool, u8),
     /// No more blocks may come until those that are here are durable.
@@ -146,7 +146,8 @@ impl Striper {
     }
 
     pub(crate) fn announce(&mut self, blocks: u32, is_held_back: bool) {
-        (self.announced, self.held_back.0) = (blocks, is_held_back);
+        self.announced = blocks.try_into().unwrap_or(u16::MAX);
+        self.held_back.0 = is_held_back;
     }
 
     /// Has what is here go on without waiting for more.
@@ -173,7 +174,7 @@ impl Striper {
         context: &mut Context<'_>,
     ) -> Poll<Batch> {
         loop {
-            let is_burst = self.recent.1.saturating_add(self.announced) >= BURST_BLOCKS;
+            let is_burst = self.recent.1.saturating_add(self.announced.into()) >= BURST_BLOCKS;
             let is_little = self.is_flushing && self.is_small(self.held.len());
             match &mut self.state {
                 State::Filling(..) => return self.poll_filling(storage, context),
