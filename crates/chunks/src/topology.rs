@@ -329,3 +329,35 @@ impl Cost {
 fn not_in_map(what: String) -> Error {
     Error::new(ErrorKind::Unavailable, format!("the cluster map lacks {what}"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each letter is the domain of a member.
+    fn takes_chunks(scheme: Scheme, domains: &str, may_share: bool) -> bool {
+        let node = |(domain, id): (char, u32)| StorageNode {
+            id: NodeId(id),
+            domain: domain.into(),
+            ..StorageNode::default()
+        };
+        let mut map = ClusterMap::default();
+        map.storage_nodes.extend(domains.chars().zip(1..).map(node));
+        (map.scheme, map.policy.pieces_share_domains) = (scheme.into(), may_share);
+        let members = map.storage_nodes.iter().map(|it| it.id).collect();
+        let group = Group { scheme: scheme.into(), members, ..Group::default() };
+        Domains::of(&map).pool_of(&group, &map).is_some()
+    }
+
+    #[test]
+    fn p1_no_chunk_is_begun_where_one_domain_and_a_late_piece_could_lose_it() {
+        for (scheme, enough, too_many) in [
+            (Scheme::Rs5Plus4, "abcabcabc", "abcabcaba"),
+            (Scheme::Rs6Plus3, "abcdeabcd", "abcdeabca"),
+            (Scheme::Rs4Plus2, "abcdef", "abcdea"),
+        ] {
+            assert!(takes_chunks(scheme, enough, true) && !takes_chunks(scheme, too_many, true));
+        }
+        assert!(!takes_chunks(Scheme::Rs6Plus3, "abcdefgha", false));
+    }
+}

@@ -89,17 +89,21 @@ pub(crate) fn stranded(
     disks: &Disks<'_>,
     state_of: impl Fn(NodeId) -> NodeState,
 ) -> Vec<Stranded> {
-    let (going, staying): (Vec<_>, Vec<_>) =
+    let (going, mut staying): (Vec<_>, Vec<_>) =
         map.storage_nodes.iter().partition(|it| it.down || it.broken || it.draining);
     if going.is_empty() {
         return Vec::new();
     }
     let mut draft = map.clone();
     let planner = Planner::new(&mut draft, disks.clone(), state_of);
+    staying.sort_by_key(|it| &it.domain);
+    let by_domain = Vec::from_iter(staying.chunk_by(|a, b| a.domain == b.domain));
     let left_on = |node| {
         let lacks_room = |&number: &GroupId| {
-            planner.successor(number, node).is_none()
-                && staying.iter().any(|it| planner.may_succeed(planner.group(number), node, it.id))
+            let group = planner.group(number);
+            let open = by_domain.iter().filter(|it| planner.may_enter(group, node, it[0].id));
+            open.copied().flatten().any(|it| planner.may_succeed(group, node, it.id))
+                && planner.successor(number, node).is_none()
         };
         let groups = Vec::from_iter(planner.groups_of(node).filter(lacks_room));
         let bytes = groups.iter().map(|&number| disks.column_bytes(number)).sum();
@@ -115,6 +119,9 @@ struct Planner<'a, 'b> {
     tiers: Tiers,
     ids: Vec<NodeId>,
     states: PerNode<Option<NodeState>>,
+    /// The nodes that may take groups, by domain. A zone that is dead has no successor in any other, and
+    /// to learn that node by node would take seconds in each plan.
+    successors: Vec<Vec<NodeId>>,
     spinning: PerNode<bool>,
     presumed_dead: HashSet<NodeId>,
     /// How many groups each node shares with those that are being replaced. It will be read for them.
@@ -174,8 +181,26 @@ impl<'a, 'b> Planner<'a, 'b> {
         }
         let spinning = map.storage_nodes.iter().map(|node| (node.id, node.spinning)).collect();
         let presumed_dead = crate::roster::presumed_dead(map);
-        let sources = PerNode::default();
-        Self { map, disks, spread, tiers, ids, states, spinning, presumed_dead, sources, pools }
+        let mut successors = BTreeMap::<_, Vec<_>>::new();
+        for &node in
+            ids.iter().filter(|&&it| SUCCESSORS.iter().any(|&state| states[it] == Some(state)))
+        {
+            successors.entry(spread.domains.get(node)).or_default().push(node);
+        }
+        let (successors, sources) = (successors.into_values().collect(), PerNode::default());
+        Self {
+            map,
+            disks,
+            spread,
+            tiers,
+            ids,
+            states,
+            successors,
+            spinning,
+            presumed_dead,
+            sources,
+            pools,
+        }
     }
 
     fn state(&self, node: NodeId) -> NodeState {
@@ -461,6 +486,12 @@ impl<'a, 'b> Planner<'a, 'b> {
         group.leavers.is_empty() && group.members.iter().all(|&it| self.state(it).answers())
     }
 
+    /// Whether the domain of `node` may have the successor of `member`.
+    fn may_enter(&self, group: &Group, member: NodeId, node: NodeId) -> bool {
+        let domains = &self.spread.domains;
+        domains.count_beside(node, others(group, member)) < domains.limit(group.scheme())
+    }
+
     fn may_succeed(&self, group: &Group, member: NodeId, node: NodeId) -> bool {
         node != member && self.spread.domains.has_room(group.scheme(), others(group, member), node)
     }
@@ -473,6 +504,9 @@ impl<'a, 'b> Planner<'a, 'b> {
     /// The lightest fit node of the group's class that can take the place of `member`.
     fn lightest(&self, number: GroupId, member: NodeId) -> Option<NodeId> {
         let (group, bytes) = (self.group(number), self.disks.column_bytes(number));
+        let mut domains = self.successors.iter();
+        domains
+            .find(|it| self.spread.domain_has_room(group.scheme(), others(group, member), it[0]))?;
         let mut takers = self.pools[&Pool::of(group)].loads.takers();
         takers.find(|&it| self.should_succeed(group, member, it) && self.disks.has_room(it, bytes))
     }
@@ -485,27 +519,30 @@ impl<'a, 'b> Planner<'a, 'b> {
         let (group, bytes) = (self.group(number), self.disks.column_bytes(number));
         let (pool, mut best) = (Pool::of(group), None);
         let Plan { loads, incoming, incoming_by_domain, .. } = &self.pools[&pool];
-        for &node in &self.ids {
-            let Some(health) = SUCCESSORS.iter().position(|&it| it == self.state(node)) else {
-                continue;
-            };
+        let open = self.successors.iter().filter(|it| self.may_enter(group, member, it[0]));
+        for &node in open.flatten() {
+            let health = SUCCESSORS.iter().position(|&it| it == self.state(node));
             let suits = self.tiers.suits(pool, self.spinning[node]);
-            let rank = (
-                (health, !suits, !self.should_succeed(group, member, node)),
-                loads.count_level(node, incoming[node]),
-                self.sources[node] > 0,
-                self.spread.domains.get(node).map(|domain| incoming_by_domain[domain]),
-                loads.as_taker(node),
-            );
-            if best.is_none_or(|(best, _)| rank < best)
+            let rank = |is_close: bool| {
+                (
+                    (health, !suits, is_close),
+                    loads.count_level(node, incoming[node]),
+                    self.sources[node] > 0,
+                    self.spread.domains.get(node).map(|domain| incoming_by_domain[domain]),
+                    loads.as_taker(node),
+                    node,
+                )
+            };
+            if best.is_none_or(|best| rank(false) < best)
                 && self.may_succeed(group, member, node)
                 && self.disks.has_room_for_repair(node, bytes)
                 && (suits || pool.is_small || self.disks.has_room_for_stray_bulk(node, bytes))
             {
-                best = Some((rank, node));
+                let rank = rank(!self.should_succeed(group, member, node));
+                best = best.into_iter().chain([rank]).min();
             }
         }
-        best.map(|(_, node)| node)
+        best.map(|(.., node)| node)
     }
 
     fn replace(&mut self, number: GroupId, leaver: NodeId, newcomer: NodeId) {
