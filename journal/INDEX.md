@@ -62,6 +62,7 @@
 - [The keeper reads a name's records once in a pass, however much garbage it has](fair-collection.md). One upload whose parts were sent twice had stopped all collection.
 - [Orphaned chunks are found with a Bloom filter of the catalog](finding-orphans.md). Asking about each chunk would add three reads to every write.
 - [One state machine says whether a gateway may serve](gateway-standing.md). How a gateway decides to serve, and why any shard is enough.
+- [A gateway is judged only by the races that it loses](gateways-on-trial.md). One rule judges gateways, and pings and their own word only raise the doubt.
 - [A storage node that is removed while it is dead counts as an empty disk](giving-up-dead-nodes.md). Two dead nodes could never be removed.
 - [The health report reads every key range, and compares storage nodes' epochs with the map](health-by-observation.md). A shard that had been made anew passed for healthy.
 - [The health report is made afresh for each request](health-report.md). Scripts wipe the next node as soon as they see "healthy".

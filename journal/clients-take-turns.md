@@ -3,7 +3,7 @@
 Within a tenant, the clients that wait for a resource are served in turn, and one that had nothing waiting goes first. A standing queue refuses
 only the client whose queue it is.
 
-**Status:** in force. It extends [the fair queue](one-fair-queue.md). **Its aim has not been shown:** that is a p99 under 100 ms for a modest client, with 85% of the goodput, at two and ten times the load.
+**Status:** in force. It extends [the fair queue](one-fair-queue.md). It needed [a window](a-window-for-small-work.md) to have any effect where roles share cores.
 
 ## The problem
 

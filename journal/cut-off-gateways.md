@@ -4,7 +4,7 @@ A gateway that cannot reach the root shard, or most storage nodes, tells its cli
 serving. A client leaves it only for a gateway that says it is in touch. So the gateway supplies
 what only it knows, and the client makes the comparison that only it can make.
 
-**Status:** decided in the second version, and still in force for connections. Calls are now [hedged](hedging-calls.md) instead.
+**Status:** decided in the second version. Gateways still say it, but calls are now [hedged](hedging-calls.md), and the word only starts a [trial](gateways-on-trial.md).
 
 ## The problem
 

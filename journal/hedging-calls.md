@@ -4,7 +4,7 @@ A small call that is late is sent through a second gateway too, with the same ke
 one has answered. A download does the same for its rest. This replaces every rule that took a call from a gateway for its pings.
 
 **Status:** in force, in Rust and Go. It replaces the cancelling in [peer health](peer-health.md) and in
-[cut-off gateways](cut-off-gateways.md). Pings and the gateway's own word now only place connections and new calls.
+[cut-off gateways](cut-off-gateways.md). [Trials](gateways-on-trial.md) have since replaced what was left of those two, and closed the gap for uploads that this page describes.
 
 ## The problem
 

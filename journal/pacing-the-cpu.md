@@ -5,7 +5,7 @@ work so that this wait stays short. Tenants share that rate through
 [a fair queue](one-fair-queue.md). Beside a greedy tenant, it took the p99 of a modest tenant's
 small gets from 1.5 s or more to about 30 ms.
 
-**Status:** decided in the second version, and still in force. It replaces the *door*, a fixed limit
+**Status:** decided in the second version, and still in force, beside [a window](a-window-for-small-work.md). It replaces the *door*, a fixed limit
 on new requests that came with [the round robin](replaced/round-robin-tenants.md).
 
 ## The problem

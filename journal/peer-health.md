@@ -8,7 +8,7 @@ its reads by the time that it spends waiting for each storage node.
 slow gateway](replaced/leaving-a-slow-gateway.md), and gives the Go client the same policy. New small
 operations now also [go by each connection's latency](choosing-a-connection.md). A *drill* is a
 benchmark that stages one fault.
-Clients now [hedge](hedging-calls.md) a late call, and cancel none for a ping.
+Clients now [hedge](hedging-calls.md) a late call, and judge gateways by [trials](gateways-on-trial.md), so this is in force only between servers.
 
 ## The problems
 

@@ -9,7 +9,8 @@ no note, the map's too. The gateways heard neither the root nor half of the stor
 
 **Fix.** Members know which keys such writes have changed, as they do for unconfirmed ones, and a read waits only for its own keys. The leader also records at once that a write is secured.
 
-**Left.** A change of the map itself that is under way at such a triple fault still stops the gateways, until a member or a storage node returns.
+**The map itself.** A change of the map that was under way at such a triple fault still stopped the gateways after 10 s, since the only question that they put to the root was for its map. The short
+lease asks only whether a recovery has retired the root, and any read answers that. So a gateway that gets no map now also reads no keys. It serves for 90 s, as it does in that fault with no such change.
 
 **Test.** `p4_b_a_write_that_is_not_secured_hides_only_its_own_keys`. `o_110_a_source_that_can_confirm_no_write_is_copied` is strict again.
 

@@ -74,20 +74,28 @@ func TestAnUploadThatWaitsForItsWriterDoesNotAddUpItsLostConnections(t *testing.
 
 func TestAGatewayThatWasCutOffIsDialledAtOnceWhenNoConnectionIsLeft(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
+		var own atomic.Pointer[string]
 		var welcomes atomic.Int32
-		var isCut atomic.Bool
-		s := simulated(t, time.Second, func(_ string, _ bool, f *frame.Frame) bool {
-			if f.Type == frame.Welcome && welcomes.Add(1) == 2 {
-				rewrite(f, new(pb.Welcome), func(welcome *pb.Welcome) { welcome.CutOff = true })
-			} else if f.Type == frame.WindowUpdate && welcomes.Load() == 1 {
+		var isDead, isCut atomic.Bool
+		s := simulated(t, time.Second, func(gateway string, fromClient bool, f *frame.Frame) bool {
+			switch address := own.Load(); {
+			case address == nil:
+			case gateway == *address && isDead.Load():
+				return false
+			case gateway == *address && !fromClient && f.Type == frame.Close:
+				f.A, f.Bytes = uint64(keelhaul.ErrUnavailable), nil
+			case gateway == *address && f.Type == frame.Pong && !isCut.Swap(true):
 				*f = frame.Frame{Type: frame.CutOff}
+			case gateway != *address && f.Type == frame.Welcome && welcomes.Add(1) == 2: // the first is for the trials
+				rewrite(f, new(pb.Welcome), func(welcome *pb.Welcome) { welcome.CutOff = true })
 			}
-			return !isCut.Swap(false)
-		})
+			return true
+		}, twoGateways)
 		s.put("a", nil)
+		own.Store(&s.Addresses()[0])
 		waitUntil(t, "it has sought a better connection", func() bool { return welcomes.Load() == 2 })
 		synctest.Wait()
-		isCut.Store(true)
+		isDead.Store(true)
 		s.expect("a", nil)
 	})
 }

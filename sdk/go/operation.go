@@ -153,7 +153,7 @@ func (o *operation) redate() {
 
 // enqueue makes the attempt's stream, in conn, or in the best connection if that is nil.
 func (o *operation) enqueue(opening mux.Opening, avoid avoidance, conn *connection) (_ *connection, err error) {
-	opening.Clock = o.clock
+	opening.Clock, opening.Bucket, opening.Name = o.clock, o.bucket, o.name
 	if conn == nil {
 		if conn, err = o.client.pool.get(o.ctx, avoid, opening.Small, o.clock); err != nil {
 			return nil, err

@@ -28,10 +28,8 @@ const (
 	slowDial = 3 * pollPeriod
 	// patience is how long a retry waits for another gateway than one that lacks what it needs.
 	patience = 2 * answerTime
-	// Dials in search of a gateway that is not cut off are one to two pauses apart, and the pause
-	// doubles. So an outage of the catalog costs each client a handshake every few seconds.
-	firstSearchPause = answerTime / 4
-	maxSearchPause   = 2 * settleTime
+	// cutOffLasts is how long a gateway is not dialled in place of another, once it has said that it is cut off.
+	cutOffLasts = 2 * settleTime
 	// A connection is replaced after one to two of these.
 	connectionLife = 5 * time.Minute
 	maxGateways    = 1024
@@ -53,9 +51,8 @@ type gateway struct {
 	failures  int
 	notBefore time.Time
 	cutOffAt  time.Time // when it was last dialled in search of a better connection, and was cut off
-	outrunAt  time.Time // when an attempt at it last lost a race by far
 	err       error     // why the last dial failed, if it did
-	health    health.Health
+	shunned   health.Cooldown
 }
 
 type connection struct {
@@ -70,9 +67,8 @@ type connection struct {
 	spareFor transfer
 
 	// The rest is guarded by pool.mu.
-	status     status
-	promptAt   time.Time // when its gateway was last seen not to be slow
-	usefulAt   time.Time // when its gateway was last seen not to be cut off alone
+	status     health.Status
+	record     health.Record
 	early      int       // how many streams it was offered while the pool made its first connections
 	comparedAt time.Time // when another gateway was last dialled, to compare it with
 	// replacesSlow means that it replaced a slow one. It is not left for being slow too, since
@@ -96,16 +92,13 @@ type pool struct {
 	hedges      hedge.Hedges
 	clockOffset atomic.Int64 // the gateways' clock less ours, in milliseconds (O-2)
 
-	mu          sync.Mutex
-	gateways    []*gateway
-	open        []*connection // retired ones too, until their streams end
-	returnAt    time.Time     // the next dial of a gateway that lacks its share of our connections (P6.c)
-	searchAt    time.Time     // the next dial in place of a connection whose gateway is cut off
-	searchPause time.Duration // zero unless there is such a connection
-	earlyUntil  time.Time     // the other connections are expected to follow the first by then
-	compared    comparison
-	unassigned  bool          // no gateway has said yet where our connections belong
-	dialled     chan struct{} // closed and replaced whenever a dial ends
+	mu         sync.Mutex
+	gateways   []*gateway
+	open       []*connection // retired ones too, until their streams end
+	returnAt   time.Time     // the next dial of a gateway that lacks its share of our connections (P6.c)
+	earlyUntil time.Time     // the other connections are expected to follow the first by then
+	unassigned bool          // no gateway has said yet where our connections belong
+	dialled    chan struct{} // closed and replaced whenever a dial ends
 }
 
 func newPool(config Config, roots *x509.CertPool, memory *budget.Budget) *pool {
@@ -215,7 +208,7 @@ func (p *pool) choose(avoid avoidance, small bool) (best *connection, ideal bool
 		cost              time.Duration
 	}
 	now, candidates := time.Now(), make([]candidate, 0, 8)
-	mayDetour := (small || avoid.last != nil) && slices.ContainsFunc(p.open, func(c *connection) bool { return c.isInTrouble(now) })
+	mayDetour := (small || avoid.last != nil) && slices.ContainsFunc(p.open, func(c *connection) bool { return c.isInTrouble() })
 	for _, c := range p.open {
 		if state := c.State(); state.Usable && (c.spareFor == noTransfer || (c.spareFor == detouring && mayDetour)) {
 			standing := 4 * int(c.status)
@@ -285,12 +278,6 @@ func (p *pool) usable() (connections []*connection, excess map[*gateway]int) {
 func (p *pool) grow(avoid *gateway) {
 	now, live, elsewhere := time.Now(), 0, 0
 	connections, excess := p.usable()
-	searching := slices.ContainsFunc(connections, func(c *connection) bool { return c.status == cutOff })
-	if !searching {
-		p.searchPause = 0
-	} else if now.Before(p.searchAt) {
-		return
-	}
 	count := func(g *gateway) {
 		if live++; g != avoid {
 			elsewhere++
@@ -305,10 +292,10 @@ func (p *pool) grow(avoid *gateway) {
 	}
 	var candidates []*gateway
 	for _, g := range p.gateways {
-		if g.health.Ejected(now) {
+		if g.shunned.IsActive(now) {
 			excess[g] += 2 * p.config.Connections
 		}
-		isNoBetter := len(connections) > 0 && now.Sub(g.cutOffAt) < maxSearchPause
+		isNoBetter := len(connections) > 0 && now.Sub(g.cutOffAt) < cutOffLasts
 		if g.dialSince.IsZero() && !now.Before(g.notBefore) && !isNoBetter {
 			candidates = append(candidates, g)
 		} else if !g.dialSince.IsZero() && now.Sub(g.dialSince) < slowDial {
@@ -341,10 +328,6 @@ func (p *pool) grow(avoid *gateway) {
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	chosen := slices.MinFunc(candidates, func(a, b *gateway) int { return cmp.Or(excess[a]-excess[b], a.failures-b.failures) })
 	chosen.dialSince = now
-	if searching {
-		p.searchPause = min(max(2*p.searchPause, firstSearchPause), maxSearchPause)
-		p.searchAt = now.Add(p.searchPause + rand.N(p.searchPause))
-	}
 	hello := p.hello()
 	if p.unassigned {
 		hello.Homes = uint32(p.config.Connections)
@@ -407,7 +390,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 	if len(p.open) == 0 { // a gateway is dialled once at a time, so some may need a second round
 		p.earlyUntil = now.Add(min(3*took, 2*answerTime))
 	}
-	added := &connection{Conn: conn, gateway: g, origin: welcome.Origin, load: health.NewLoad(now), promptAt: now, usefulAt: now}
+	added := &connection{Conn: conn, gateway: g, origin: welcome.Origin, load: health.NewLoad(now)}
 	if connections, excess := p.usable(); len(connections) >= p.config.Connections {
 		worst := slices.MaxFunc(connections, func(a, b *connection) int {
 			return cmp.Or(int(max(a.status, ejected)-max(b.status, ejected)), excess[a.gateway]-excess[b.gateway])
@@ -417,11 +400,10 @@ func (p *pool) dial(g *gateway, hello []byte) {
 			conn.Close()
 			return
 		}
-		p.searchAt, p.searchPause = now, 0
 		added.replacesSlow = worst.status == slow
 		worst.Retire()
-		// Stalled downloads would keep it open for ever. If its gateway is cut off, moveWork moves them.
-		if worst.gateway != g && worst.status != cutOff {
+		// Stalled downloads would keep it open for ever.
+		if worst.gateway != g {
 			worst.GiveUpDownloads()
 		}
 	}

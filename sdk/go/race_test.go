@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/keelhaul/keelhaul/sdk/go/internal/health"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/hedge"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
@@ -83,6 +84,44 @@ func TestO80TheSharedHedges(t *testing.T) {
 	for _, c := range table.Blame {
 		if hedge.HasOutrun(c.Winner*ms, c.Loser*ms) != c.Blamed {
 			t.Error(c.Why)
+		}
+	}
+}
+
+func TestO81TheSharedTrials(t *testing.T) {
+	var table struct {
+		Trials []struct {
+			Why, Status string
+			Rest        time.Duration `json:"rest_ms"`
+			Trials      []struct {
+				Verdict string
+				Ms      time.Duration
+				Count   int
+				Named   bool
+			}
+		}
+	}
+	if readVectors(t, "hedges.json", &table); len(table.Trials) == 0 {
+		t.Fatal("no cases")
+	}
+	verdicts := map[string]health.Verdict{"not held": health.NotHeld, "cleared": health.Cleared, "outrun": health.Outrun, "failed": health.Failed}
+	statuses := map[health.Status]string{good: "Good", ejected: "Ejected", slow: "Slow", cutOff: "CutOff"}
+	for _, c := range table.Trials {
+		record, now, rest := health.Record{}, time.Unix(1, 0), time.Duration(0)
+		for _, trial := range c.Trials {
+			for range max(trial.Count, 1) {
+				began := now.Add(rest)
+				now = began.Add(trial.Ms * time.Millisecond)
+				if !record.BeginTrial(began) || record.BeginTrial(began) {
+					t.Errorf("one trial should have begun: %s", c.Why)
+				}
+				if rest = record.EndTrial(verdicts[trial.Verdict], !trial.Named, began, now); record.BeginTrial(now.Add(rest / 2)) {
+					t.Errorf("it has had no rest: %s", c.Why)
+				}
+			}
+		}
+		if status := statuses[record.Status(now)]; status != c.Status || rest != c.Rest*time.Millisecond {
+			t.Errorf("%s, and a rest of %v: %s", status, rest, c.Why)
 		}
 	}
 }

@@ -12,8 +12,12 @@ import (
 
 // What a late attempt asks of the pool. This follows crates/client/src/pool/rivals.rs.
 
-// queueLag is the lag of a ping that has met a queue.
-const queueLag = hedge.LeastDelay / 3
+const (
+	// queueLag is the lag of a ping that has met a queue.
+	queueLag = hedge.LeastDelay / 3
+	// A connection that has lately carried queueBytes may have a queue of its own.
+	queueBytes = 64 << 10
+)
 
 // whereIfLate pays for a rival and returns its connection, if an attempt that has waited since then is late.
 // Otherwise it says when to ask again.
@@ -50,7 +54,7 @@ func (p *pool) forRival(tried []*gateway, small bool) (*connection, hedge.Elsewh
 		return nil, hedge.Elsewhere{}
 	}
 	cost := func(c *connection) time.Duration {
-		if c.isInTrouble(now) {
+		if c.isInTrouble() {
 			return time.Hour + c.load.Cost(now)
 		}
 		return c.load.Cost(now)
@@ -77,8 +81,6 @@ func (p *pool) roomBeyond(avoid avoidance, own *gateway) *connection {
 }
 
 // isQueued reports whether a stream may only be waiting behind the bytes that its connection is carrying.
-// A slow link at this end delays all connections that are busy. If another gateway's is as busy and has no
-// queue, the fault is at the far end.
 func (p *pool) isQueued(c *connection, stream *mux.Stream) bool {
 	bytes := c.State().MovingBytes
 	if bytes > 0 && stream.WaitsItsTurn(hedge.LeastDelay) {
@@ -86,40 +88,58 @@ func (p *pool) isQueued(c *connection, stream *mux.Stream) bool {
 	} else if bytes < queueBytes {
 		return false
 	}
-	lags := func(c *connection) bool {
-		lag, known := c.Lag(c.State().BestRoundTrip, answerTime)
-		return known && lag >= queueLag
-	}
-	isWitness := func(other *connection) bool {
-		return other.gateway != c.gateway && 2*other.State().MovingBytes >= bytes && !lags(other)
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, each := range p.open { // the answers are for the next time that this is asked
 		each.Ping()
 	}
-	return lags(c) && !slices.ContainsFunc(p.open, isWitness)
+	return p.hasOwnQueue(c)
+}
+
+// hasOwnQueue reports whether this client's own bytes may be what delays c. A slow link at this end delays all
+// connections that are busy. If another gateway's is as busy and has no queue, the fault is at the far end.
+func (p *pool) hasOwnQueue(c *connection) bool {
+	bytes := c.State().MovingBytes
+	isWitness := func(other *connection) bool {
+		return other.gateway != c.gateway && 2*other.State().MovingBytes >= bytes && !other.lags()
+	}
+	return bytes >= queueBytes && c.lags() && !slices.ContainsFunc(p.open, isWitness)
 }
 
 // wasOutrun notes that an attempt at g has lost a race by far.
 func (p *pool) wasOutrun(g *gateway) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	g.outrunAt = time.Now()
+	for _, c := range p.open {
+		if c.gateway == g {
+			c.record.WasOutrun(time.Now())
+			c.judge(time.Now())
+		}
+	}
 }
 
 // isInTrouble reports whether there is lately some sign that its gateway cannot serve.
-func (c *connection) isInTrouble(now time.Time) bool {
-	return c.status >= cutOff || now.Sub(c.gateway.outrunAt) < settleTime
+func (c *connection) isInTrouble() bool { return c.status != good }
+
+// lags reports whether its latest ping has met a queue.
+func (c *connection) lags() bool {
+	lag, known := c.Lag(c.State().BestRoundTrip, answerTime)
+	return known && lag >= queueLag
 }
 
-// moveStuckUploads takes from c the uploads that stand still, if its gateway is in trouble and another is not.
-// They cannot race, and a slow disk stops them on any gateway, so that takes this second witness.
-func (p *pool) moveStuckUploads(c *connection, now time.Time) {
-	if !c.isInTrouble(now) || c.State().Streams == 0 {
+// trickles reports whether its blocks are moving, but so few that it cannot be told whose link holds them back.
+func (c *connection) trickles() bool {
+	bytes := c.State().MovingBytes
+	return bytes > 0 && bytes < queueBytes && c.lags()
+}
+
+// moveStuckUploads takes from c the uploads that stand still, if its gateway has lost a race and another has not.
+// They cannot race themselves, and a slow disk stops them on any gateway.
+func (p *pool) moveStuckUploads(c *connection) {
+	if _, _, isStuck := c.StuckUpload(answerTime); !isStuck || !c.isInTrouble() || c.trickles() {
 		return
 	}
-	if other, elsewhere := p.forRival([]*gateway{c.gateway}, false); other != nil && !other.isInTrouble(now) {
+	if other, elsewhere := p.forRival([]*gateway{c.gateway}, false); other != nil && !other.isInTrouble() {
 		c.GiveUpStuckUploads(p.hedges.Patience(hedge.Transfer, elsewhere), p.hedges.TrySpend)
 	}
 }

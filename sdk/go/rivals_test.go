@@ -4,6 +4,7 @@ package keelhaul_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"sync"
@@ -127,5 +128,36 @@ func TestO80AnUploadThatStandsStillLeavesAGatewayThatACallHasOutrun(t *testing.T
 			both.Go(func() { h.put("b", random(mib)) })
 			both.Wait()
 		})
+	})
+}
+
+func TestO81AnUploadWithNoCallBesideItHasItsGatewayTried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHalfWorking(t)
+		h.isStruck.Store(true)
+		h.within(time.Second, func() { h.put("b", random(mib)) })
+	})
+}
+
+func TestO81AnUploadStaysOnAGatewayThatPassesItsTrials(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var puts, trials atomic.Int32
+		var upload atomic.Uint32
+		s := simulated(t, 10*time.Second, func(_ string, fromClient bool, f *frame.Frame) bool {
+			if request := requestIn(f); request.GetPut() != nil {
+				puts.Add(1)
+				upload.Store(f.Stream)
+			} else if request.GetTrial().GetName() == "a" {
+				trials.Add(1)
+			} else if !fromClient && f.Type == frame.Close && f.Stream == upload.Load() { // as behind a disk that hangs
+				f.Type, f.A, f.Bytes = frame.Note, 0, nil
+			}
+			return true
+		}, twoGateways)
+		ctx, cancel := context.WithTimeout(t.Context(), 9*time.Second)
+		defer cancel()
+		if _, err := s.PutBytes(ctx, s.bucket, "a", random(mib), nil); err == nil || puts.Load() != 1 || trials.Load() < 2 || trials.Load() > 8 {
+			t.Errorf("%d attempts and %d trials: %v", puts.Load(), trials.Load(), err)
+		}
 	})
 }

@@ -84,7 +84,7 @@ func (p *pool) keepSpare(t transfer, g *gateway) {
 		return
 	}
 	now := time.Now()
-	added := &connection{Conn: conn, gateway: g, origin: welcome.Origin, load: health.NewLoad(now), promptAt: now, usefulAt: now, spareFor: t}
+	added := &connection{Conn: conn, gateway: g, origin: welcome.Origin, load: health.NewLoad(now), spareFor: t}
 	p.mu.Lock()
 	p.open = append(p.open, added)
 	p.mu.Unlock()

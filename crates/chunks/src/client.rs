@@ -1,9 +1,11 @@
 //! What all of a process's reads and writes of chunks share.
 
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_coding::stripe_blocks;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::ClusterMap;
@@ -23,7 +25,7 @@ use crate::hedge::Hedging;
 use crate::link::{Linker, mux_config};
 use crate::link_limit::{LinkLimit, most_links};
 use crate::metrics::Metrics;
-use crate::node::recent_latency;
+use crate::node::{Node, recent_latency};
 use crate::scope::RequestScope;
 use crate::timers::REQUEST_TIMEOUT;
 use crate::topology::Topology;
@@ -229,6 +231,19 @@ impl StorageClient {
         let together = async || futures::join!(echo(), echo(), echo()) == (true, true, true);
         // The first may only find that the node has restarted.
         together().await || together().await
+    }
+
+    /// Whether a write quorum of some group answers, of those that a small chunk could go to.
+    pub async fn reaches_a_quorum(&self) -> bool {
+        let topology = self.topology();
+        let Ok(group) = topology.choose_group(true).and_then(|it| topology.group(it)) else {
+            return false;
+        };
+        let echo = |node: Arc<Node>| async move {
+            node.call(&self.scope, Operation::Echo(vec![0; ECHO_BYTES]), Vec::new()).await.is_ok()
+        };
+        let echoes = FuturesUnordered::from_iter(topology.writers(group).into_iter().map(echo));
+        echoes.filter(|it| ready(*it)).take(topology.quorum()).count().await == topology.quorum()
     }
 
     /// How much of an upload fills a stripe; 0 if the cluster codes nothing.

@@ -34,10 +34,12 @@ pub(crate) fn of(
     let is_brief = (priority.is_small() || only_asks) && !waits;
     let time_left = time_left::decode(time_left_ms).filter(|_| is_brief);
     let deadline = time_left.map(|left| Instant::now() + left);
+    // A trial does not wait behind its own client's backlog, which would follow the client to any gateway.
+    let is_trial = matches!(operation, Some(Operation::Trial(_)));
     RequestContext {
         id,
         tenant,
-        client,
+        client: if is_trial { Client(!client.0) } else { client },
         priority,
         deadline,
         patience_ms: if waits { 0 } else { time_left_ms },

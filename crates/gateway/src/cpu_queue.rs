@@ -8,6 +8,9 @@
 //! Permits are spent, not held, so a request that waits for a client, a disk or a shard keeps nobody
 //! out (P5.e). They are refilled at a rate that follows the *scheduling delay*, which is how late a
 //! task that sleeps for one tick gets to run.
+//!
+//! That rate has a floor, since other processes can cause the delay. Where those are the cluster's own, even
+//! the floor can be more than the cores do. So a *window* also bounds the small work that is under way.
 
 use std::future::poll_fn;
 use std::mem;
@@ -22,6 +25,8 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
+
+use crate::under_way::{Ticket, UnderWay};
 
 /// The time between refills. Timers are rounded up to a millisecond, so it comes to about two.
 /// Longer saves wake-ups, and starts work in larger bursts.
@@ -42,6 +47,14 @@ const ALONE_AFTER: Duration = Duration::from_secs(1);
 /// that a delay which other processes cause cannot stop the gateway.
 const LEAST_RATE: f64 = 9.0;
 const MOST_RATE: f64 = 1000.0;
+
+/// The *window* shrinks while small requests usually take longer than this, and ticks miss the shorter target.
+/// Either alone is no sign of a crowd: disks and links can be slow, and bulk keeps a gateway busy.
+const SLOW: Duration = Duration::from_millis(20);
+/// In permits for each thread. The least is 80 gets or 20 puts. More makes larger batches, which cost less, and
+/// every request waits longer.
+const LEAST_WINDOW: f64 = 320.0;
+const MOST_WINDOW: f64 = 1e6;
 
 /// What small work, bulk and flushes may each have of a refill. The rate rises until the cores are busy, so
 /// any has them all if the others are idle, and under overload none can starve another.
@@ -86,28 +99,64 @@ pub(crate) struct CpuQueue {
     queue: FairQueue,
     /// Whose step was the last to come, and when that last changed.
     latest: Mutex<(Option<Tenant>, Option<Instant>)>,
+    under_way: Mutex<UnderWay>,
+    epoch: Instant,
     /// Someone has found no permit left.
     exhausted: Notify,
 }
 
 impl CpuQueue {
     pub(crate) fn new() -> Self {
+        let (latest, under_way, exhausted) = Default::default();
         Self {
             queue: FairQueue::new(SHARES.map(|_| 0)),
-            latest: Mutex::default(),
-            exhausted: Notify::new(),
+            latest,
+            under_way,
+            epoch: Instant::now(),
+            exhausted,
         }
     }
 
-    /// Returns when a request may start, or refuses it (O-75, O-76).
-    pub(crate) async fn admit(&self, request: &RequestContext, step: Step) -> Result<(), Error> {
+    /// Returns when a request may start, or refuses it (O-75, O-76). It gives up its place in the queue once
+    /// its client is `gone`.
+    pub(crate) async fn admit<F: Future<Output = Error>>(
+        &self,
+        request: &RequestContext,
+        step: Step,
+        gone: impl FnOnce() -> F,
+    ) -> Result<Ticket, Error> {
         if !self.try_spend(request, step) {
-            if self.queue.is_overloaded(&placed(request, step).0) {
+            // Nothing has begun, and the wait holds up no other client. A refusal costs the cores a good part
+            // of a request, and only brings a retry, so a client that can wait is held back by its slots.
+            let longest = request.halfway().map(|it| it - Instant::now());
+            if self.queue.has_waited(&placed(request, step).0, longest) {
                 return Err(overloaded("the gateway"));
             }
-            Box::pin(self.wait(request, step)).await;
+            Box::pin(async {
+                tokio::select! {
+                    biased;
+                    error = gone() => Err(error),
+                    () = self.wait(request, step) => Ok(()),
+                }
+            })
+            .await?;
         }
-        if request.is_expired() { Err(overloaded("the gateway")) } else { Ok(()) }
+        if request.is_expired() {
+            return Err(overloaded("the gateway"));
+        }
+        let mut under_way = self.under_way.lock();
+        Ok(under_way.begin(step.permits().1, self.now_ms()))
+    }
+
+    /// A request that was admitted has ended.
+    pub(crate) fn end(&self, ticket: Ticket, is_small: bool) {
+        let mut under_way = self.under_way.lock();
+        under_way.end(ticket, is_small, self.now_ms());
+    }
+
+    /// Read it with the lock on `under_way`, which must not see it go back.
+    fn now_ms(&self) -> u32 {
+        self.epoch.elapsed().as_millis() as u32
     }
 
     /// Returns when a request that has begun may take a further step.
@@ -146,14 +195,20 @@ impl CpuQueue {
     /// Refills the queue. It must be a task like any other, to feel their delay. Never returns.
     pub(crate) async fn run(self: Arc<Self>) {
         let threads = Handle::current().metrics().num_workers() as f64;
-        let (mut rate, mut tick) = (MOST_RATE, TICK);
+        let (mut rate, mut window, mut tick) = (MOST_RATE, MOST_WINDOW, TICK);
         loop {
-            let target = self.target();
-            let permits = SHARES.map(|share| (share * threads * refill(rate, tick, target)) as u32);
-            let (spent, is_waited_for) = self.queue.refill(&permits);
+            let (target, count) = (self.target(), self.under_way.lock().count(self.now_ms()));
+            let under_way = f64::from(count.permits) / threads;
+            let mut permits = SHARES.map(|share| share * threads * refill(rate, tick, target));
+            // While a window that has shrunk drains, a modest client's request can still start.
+            let room = ((window - under_way) * threads).max(f64::from(count.ended) / 2.0);
+            permits[0] = permits[0].min(room);
+            let (spent, is_waited_for) = self.queue.refill(&permits.map(|it| it as u32));
             // A gateway that starts next to nothing is not the cause of its delay, and need not tick.
-            let is_busy = is_waited_for || spent as f64 >= LEAST_RATE * threads * millis(tick);
-            if !is_busy && rate >= MOST_RATE {
+            let is_busy = is_waited_for
+                || spent as f64 >= LEAST_RATE * threads * millis(tick)
+                || under_way >= LEAST_WINDOW;
+            if !is_busy && rate >= MOST_RATE && window >= MOST_WINDOW {
                 self.exhausted.notified().await;
                 continue;
             }
@@ -162,8 +217,17 @@ impl CpuQueue {
             one_round().await;
             tick = started.elapsed();
             rate = next_rate(rate, if is_busy { tick.div_duration_f64(target) } else { 0.0 });
+            let is_crowded = is_busy && tick > SHARED_TARGET && count.usual > SLOW;
+            window = next_window(window, is_crowded.then_some(under_way));
         }
     }
+}
+
+/// It follows most ticks, so a host that takes the cores away now and then does not close it. It falls at once
+/// to twice what is `crowded` under way, since more than that has held nothing back.
+fn next_window(window: f64, crowded: Option<f64>) -> f64 {
+    let next = crowded.map_or(window * 1.03, |under_way| window.min(2.0 * under_way) / 1.03);
+    next.clamp(LEAST_WINDOW, MOST_WINDOW)
 }
 
 /// The permits for one thread after a `tick`. A late tick is made up for only at the least rate, or the
@@ -204,8 +268,13 @@ async fn one_round() {
 
 #[cfg(test)]
 mod tests {
+    use std::future::pending;
+
+    use futures::FutureExt;
+    use keelhaul_model::ErrorKind;
+    use tokio::sync::{mpsc, oneshot};
     use tokio::task::JoinSet;
-    use tokio::time::advance;
+    use tokio::time::{advance, timeout};
 
     use super::*;
 
@@ -222,14 +291,16 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn p5_i_a_request_does_not_wait_behind_a_flood_of_another_tenants() {
         let (cpu, mut flood) = (running(), JoinSet::new());
-        cpu.admit(&request("modest"), Step::Lookup).await.unwrap();
+        cpu.admit(&request("modest"), Step::Lookup, pending).await.unwrap();
         for _ in 0..40_000 {
             let cpu = cpu.clone();
-            flood.spawn(async move { cpu.admit(&request("greedy"), Step::Write).await.unwrap() });
+            flood.spawn(async move {
+                cpu.admit(&request("greedy"), Step::Write, pending).await.map(drop).unwrap()
+            });
         }
         sleep(10 * TICK).await;
         let started = Instant::now();
-        cpu.admit(&request("modest"), Step::Lookup).await.unwrap();
+        cpu.admit(&request("modest"), Step::Lookup, pending).await.unwrap();
         assert!(started.elapsed() <= SHARED_TARGET);
         flood.join_all().await;
         assert!(started.elapsed() > 50 * SHARED_TARGET, "the flood was not held back");
@@ -268,10 +339,61 @@ mod tests {
         }
     }
 
+    /// Every tick is late, and the cores end a put in 20 ms, which is a tenth of the least rate.
+    #[tokio::test(start_paused = true)]
+    async fn p6_d_cores_that_do_less_than_the_least_rate_are_given_no_more_than_they_do() {
+        let (cpu, (started, mut under_way)) = (running(), mpsc::unbounded_channel());
+        for _ in 0..1000 {
+            let (cpu, started) = (cpu.clone(), started.clone());
+            tokio::spawn(async move {
+                while let Ok(it) = cpu.admit(&request("greedy"), Step::Write, pending).await {
+                    let (end, ended) = oneshot::channel::<()>();
+                    started.send(end).unwrap();
+                    _ = ended.await;
+                    cpu.end(it, true);
+                }
+            });
+        }
+        let mut counts = Vec::new();
+        for _ in 0..1000 {
+            advance(Duration::from_millis(20)).await;
+            for _ in 0..30 {
+                tokio::task::yield_now().await;
+            }
+            // The pile that began before the rate had fallen is soon done.
+            (0..1 + under_way.len() / 100).for_each(|_| drop(under_way.try_recv()));
+            counts.push(under_way.len());
+        }
+        assert!(counts[800..].iter().all(|it| (5..30).contains(it)), "{counts:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn p6_d_o_76_a_client_is_refused_once_it_has_waited_for_half_of_its_time() {
+        let (cpu, second) = (CpuQueue::new(), Duration::from_secs(1));
+        let admit = async |seconds| {
+            let deadline = Some(Instant::now() + seconds * second);
+            let request = RequestContext { deadline, ..request("greedy") };
+            cpu.admit(&request, Step::Lookup, pending).await.err().map(|it| it.kind)
+        };
+        let mut first = Box::pin(admit(30));
+        assert!(timeout(10 * second, &mut first).await.is_err());
+        assert_eq!(
+            [30, 20].map(|it| admit(it).now_or_never()),
+            [None, Some(Some(ErrorKind::Busy))]
+        );
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_whose_client_has_gone_leaves_the_queue() {
+        let gone = || async { Error::from(ErrorKind::Cancelled) };
+        let admitted = CpuQueue::new().admit(&request("any"), Step::Write, gone).await;
+        assert_eq!(admitted.err().map(|it| it.kind), Some(ErrorKind::Cancelled));
+    }
+
     #[tokio::test]
     async fn p6_d_a_request_whose_time_has_run_out_is_not_begun() {
         let request = RequestContext { deadline: Some(Instant::now()), ..request("late") };
-        assert!(running().admit(&request, Step::Lookup).await.is_err());
+        assert!(running().admit(&request, Step::Lookup, pending).await.is_err());
     }
 
     #[tokio::test(start_paused = true)]

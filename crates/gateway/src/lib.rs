@@ -52,6 +52,8 @@ mod standing;
 mod state;
 mod target;
 mod timers;
+mod trial;
+mod under_way;
 mod validate;
 mod versions;
 pub mod view;

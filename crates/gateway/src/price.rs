@@ -14,7 +14,7 @@ pub(crate) fn of(operation: &Operation) -> u64 {
     use Operation::*;
     match operation {
         Put(put) => live::price(put),
-        Get(_) | Head(_) | Delete(_) | Watch(_) | Follow(_) | Probe(_) => 0,
+        Get(_) | Head(_) | Delete(_) | Watch(_) | Follow(_) | Probe(_) | Trial(_) => 0,
         CreateMultipart(_) | CompleteMultipart(_) | AbortMultipart(_) | ListParts(_) => 0,
         Copy(_) => WORK_BYTES + COPY_SOURCE_BYTES,
         ConfigureBucket(it) if it.revision.is_some() => WORK_BYTES + settings::WORKING_BYTES,

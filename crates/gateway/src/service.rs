@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use bytes::Bytes;
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, TryFutureExt};
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Via, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
@@ -17,7 +18,7 @@ use tracing::Instrument;
 
 use crate::access_log::{self, Entry};
 use crate::admission::Admission;
-use crate::call::{Answer, Call, CallParts, encode};
+use crate::call::{Answer, Call, CallParts, encode, gone};
 use crate::cpu_queue::Step;
 use crate::memory::{Footprint, REQUEST_EXPANSION};
 use crate::metrics::{Activity, Kind, Metrics};
@@ -26,9 +27,10 @@ use crate::clock::Reading;
 use crate::session::Session;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
+use crate::under_way::Ticket;
 use crate::{
-    admin, context, copy, follow, get, multipart, names, price, put, revoking, settings, validate,
-    versions, wait,
+    admin, context, copy, follow, get, multipart, names, price, put, revoking, settings, trial,
+    validate, versions, wait,
 };
 
 /// How much of a WELCOME the gateways' addresses may take, which is enough for about 400. A client takes
@@ -42,18 +44,25 @@ const RESERVED_SLOTS: u32 = 4;
 const WARNING_SPACING_MS: u64 = 100;
 
 impl Call<'_> {
-    async fn admit(self) -> Result<(), Error> {
+    async fn admit(self) -> Result<Option<Ticket>, Error> {
         revoking::check(self).await?;
         let step = match self.activity.kind() {
             // An operator who is only watching is not refused, and does not count as a second tenant.
-            Kind::Admin => return Ok(()),
-            Kind::Get | Kind::WaitingGet | Kind::Follow | Kind::Head | Kind::Rejected => {
-                Step::Lookup
-            }
+            Kind::Admin => return Ok(None),
+            Kind::Get
+            | Kind::WaitingGet
+            | Kind::Follow
+            | Kind::Head
+            | Kind::Trial
+            | Kind::Rejected => Step::Lookup,
             _ => Step::Write,
         };
         self.gateway.standing.check().await?;
-        self.gateway.cpu.admit(self.context, step).await
+        self.gateway
+            .cpu
+            .admit(self.context, step, || self.stream.closed().map(gone))
+            .await
+            .map(Some)
     }
 
     fn finish(self, answer: Answer) {
@@ -156,7 +165,13 @@ impl Service for Gateway {
             stream.set_label(activity.clone());
             let in_flight = self.metrics.begin(activity.kind());
             self.metrics.hot_names.count(&session.pass.claims.tenant, activity.object());
-            let answer = Call(&parts).admit().and_then(|()| work).await;
+            let mut ticket = None;
+            let admitted = Call(&parts).admit().map_ok(|it| ticket = it);
+            let answer = admitted.and_then(|()| work).await;
+            if let Some(ticket) = ticket {
+                let is_small = context.deadline.is_some() && activity.moved_bytes() <= SMALL_BYTES;
+                self.cpu.end(ticket, is_small);
+            }
             in_flight
                 .end(answer.as_ref().map_or_else(Error::outcome, |_| Outcome::Done), &activity);
             self.metrics.usage.end(&session.pass.claims.tenant, &activity, answer.is_ok());
@@ -230,7 +245,9 @@ fn dispatch(
     operation: Operation,
     request_bytes: usize,
 ) -> Result<BoxFuture<'_, Answer>, Error> {
-    if call.session.pass.is_for_operator && !matches!(call.activity.kind(), Kind::Admin) {
+    if call.session.pass.is_for_operator
+        && !matches!(call.activity.kind(), Kind::Admin | Kind::Trial)
+    {
         return Err(validate::invalid("this connection is only for an operator's requests"));
     }
     // Blocks that nobody reads would keep their pages for as long as the client liked (O-4).
@@ -249,6 +266,7 @@ fn dispatch(
         Operation::Copy(copy) => copy::copy(call, copy).boxed(),
         Operation::Head(head) => call.work(move || names::head(call, head)).boxed(),
         Operation::Probe(probe) => call.work(move || names::probe(call, probe)).boxed(),
+        Operation::Trial(it) => call.work(move || trial::stand(call, it)).boxed(),
         Operation::Delete(delete) => call.work(move || names::delete(call, delete)).boxed(),
         Operation::List(list) => names::list(call, list).boxed(),
         Operation::Set(it) => versions::set(call, it).boxed(),
@@ -294,6 +312,10 @@ fn note_failure(metrics: &Metrics, context: &RequestContext, kind: Kind, error: 
     static WARNED_IN: AtomicU64 = AtomicU64::new(0);
     let period = now_ms() / WARNING_SPACING_MS;
 
+    // It has cost its client nothing.
+    if matches!(kind, Kind::Trial) {
+        return;
+    }
     let has_timed_out = error.kind == Cancelled && context.is_expired();
     let is_ours = has_timed_out
         || matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable)

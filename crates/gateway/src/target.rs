@@ -44,6 +44,7 @@ impl<'a> Target<'a> {
             Operation::MirrorPlaces(it) => ("mirror_places", &it.bucket, ""),
             Operation::ReportRefusal(it) => ("s3_refusal", &it.bucket, &it.name),
             Operation::ListBuckets(_)
+            | Operation::Trial(_)
             | Operation::ListUsage(_)
             | Operation::AdminStatus(_)
             | Operation::AdminApply(_)

@@ -47,10 +47,15 @@ impl<C: Borrow<Cluster>> Deref for Harness<C> {
 }
 
 impl Harness {
-    /// Starts the cluster, and makes the bucket. Its tests count what the disks hold, so no write is hedged,
-    /// which on busy cores would leave chunks of no object.
+    /// Starts the cluster, and makes the bucket.
     pub fn start(builder: Builder) -> Self {
-        Self::on(builder.gateways(1).set("gateway.hedge_writes_after=1h").start())
+        Self::on(builder.gateways(1).start())
+    }
+
+    /// The same, for a test that counts what more than three storage nodes hold or repair. On busy cores, a
+    /// write that is hedged would leave them a chunk of no object.
+    pub fn start_unhedged(builder: Builder) -> Self {
+        Self::start(builder.set("gateway.hedge_writes_after=1h"))
     }
 }
 

@@ -37,7 +37,7 @@ fn upload(cluster: &Harness, size: usize, script: impl AsyncFnOnce(&Upload, &[Bl
 
 #[test]
 fn o_91_stripes_that_come_as_bursts_are_coded_however_far_apart_and_a_trickle_is_not() {
-    let cluster = Harness::start(nodes(7));
+    let cluster = Harness::start_unhedged(nodes(7));
     let size = 2 * MIB + 5 * KIB;
     let coded = upload(&cluster, size, async |upload, blocks| {
         upload.send(&blocks[..STRIPE_BLOCKS]).await;
@@ -205,7 +205,7 @@ fn p5_g_l_seven_thousand_silent_uploads_also_give_back_enough_for_others_to_be_c
 fn seven_thousand_uploads(stop: Stop) {
     const BUDGET: usize = 256 * MIB;
 
-    let cluster = Harness::start(nodes(7).gateway_memory(&format!("{BUDGET}B")));
+    let cluster = Harness::start_unhedged(nodes(7).gateway_memory(&format!("{BUDGET}B")));
     save(&cluster, "before", [8 * MIB]);
     let pid = cluster.node("gateway-0").pid.unwrap();
     let idle = resident_bytes(pid);

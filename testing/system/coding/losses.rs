@@ -20,7 +20,7 @@ fn boundaries(k: usize) -> BTreeSet<usize> {
 }
 
 fn sizes_survive_the_loss_of_all_parity(k: usize, m: usize) {
-    let cluster = Harness::start(nodes(k + m + 1));
+    let cluster = Harness::start_unhedged(nodes(k + m + 1));
     let sizes = boundaries(k);
     save(&cluster, "edge", sizes.iter().copied());
     let (coded, total) = (sizes.range(CELL + 1..).sum::<usize>(), sizes.iter().sum::<usize>());
@@ -147,7 +147,7 @@ fn damage(cluster: &Harness, block: &[u8]) {
 
 #[test]
 fn p4_f_every_piece_of_data_may_be_damaged_if_no_row_is_beyond_repair() {
-    let cluster = Harness::start(nodes(7));
+    let cluster = Harness::start_unhedged(nodes(7));
     save(&cluster, "objects", [MIB]);
     cluster.wait_healthy();
     cluster.stop_repair();
@@ -168,7 +168,7 @@ fn p4_f_every_piece_of_data_may_be_damaged_if_no_row_is_beyond_repair() {
 #[cfg(debug_assertions)]
 #[test]
 fn p4_f_parity_that_was_computed_wrongly_is_found_and_computed_again() {
-    let cluster = Harness::start(nodes(7).set("storage.scrub_pause=100ms"));
+    let cluster = Harness::start_unhedged(nodes(7).set("storage.scrub_pause=100ms"));
     cluster.set_env("gateway-0", "KEELHAUL_DEFECT", "dirty-parity");
     cluster.restart("gateway-0");
     cluster.start_all();

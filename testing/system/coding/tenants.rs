@@ -105,7 +105,7 @@ fn p5_l_decoded_blocks_that_wait_for_a_slow_link_stay_within_their_tenants_limit
     const RANGES_EACH: usize = 16;
     const SIZE: usize = 8 * MIB;
 
-    let cluster = Harness::start(nodes(7));
+    let cluster = Harness::start_unhedged(nodes(7));
     let (guest, client) = guest(&cluster, true);
     wait_until("the object is coded", || {
         let coded = cluster.coded_bytes();

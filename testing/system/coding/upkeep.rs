@@ -50,7 +50,8 @@ fn p1_c_while_no_coded_group_has_all_its_nodes_uploads_are_copies() {
 
 #[test]
 fn p2_f_pieces_are_collected_even_from_a_node_that_was_away() {
-    let cluster = Harness::start(nodes(7).set("keeper.grace=1s").set("keeper.abandon_after=2s"));
+    let cluster =
+        Harness::start_unhedged(nodes(7).set("keeper.grace=1s").set("keeper.abandon_after=2s"));
     save(&cluster, "kept", [2 * MIB]);
     save(&cluster, "gone", (1..=16).map(|n| CELL + n * 50_000));
     cluster.wait_healthy();
@@ -126,7 +127,7 @@ fn p1_c_a_cluster_grows_through_both_schemes_and_shrinks_again_while_clients_wri
 fn p1_b_the_manifest_of_coded_parts_survives_what_they_do() {
     const PART: usize = CELL + 1;
     const PARTS: usize = 70;
-    let cluster = Harness::start(nodes(10));
+    let cluster = Harness::start_unhedged(nodes(10));
     let whole = random_bytes(5, PARTS * PART);
     cluster.runtime.block_on(async {
         let upload =

@@ -354,7 +354,7 @@ fn p1_b_a_member_with_a_new_folder_is_waited_for_and_cannot_take_its_old_port_ba
 
 #[test]
 fn p1_b_giving_up_a_sound_node_does_not_cover_what_old_copies_of_other_disks_lack() {
-    let cluster = Harness::start(Cluster::builder().storage(4));
+    let cluster = Harness::start_unhedged(Cluster::builder().storage(4));
     let copies = OLD.map(|node| keelhaul_lab::folders::copy_disk(&cluster, node));
     // For a moment, gateways pass over the groups of a node that has just restarted.
     for round in 0.. {

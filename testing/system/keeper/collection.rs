@@ -51,7 +51,7 @@ fn an_expiry_rule_deletes_no_sooner_if_every_member_has_a_fast_monotonic_clock()
 
 #[test]
 fn p4_d_a_replaced_version_lasts_for_the_grace_time_and_then_its_space_is_free() {
-    let cluster = Harness::start(Cluster::builder().set("keeper.grace=1h"));
+    let cluster = Harness::start_unhedged(Cluster::builder().set("keeper.grace=1h"));
     let pinned = || {
         let options = GetOptions { version: Some(1), ..GetOptions::default() };
         let read = async { cluster.client.get(BUCKET, "hot/0", options).await?.bytes().await };
@@ -280,7 +280,7 @@ fn copy_folder(from: &Path, to: &Path) {
 
 #[test]
 fn p2_f_a_dead_attempt_is_cleaned_up_and_its_successful_retry_is_not() {
-    let cluster = Harness::start(Cluster::builder().set("keeper.abandon_after=15s"));
+    let cluster = Harness::start_unhedged(Cluster::builder().set("keeper.abandon_after=15s"));
     let keyed = |resume| PutOptions { key: Some(Key::new("job-1")), resume, ..Default::default() };
     cluster.runtime.block_on(async {
         let mut attempts = Vec::new();
@@ -333,7 +333,7 @@ fn p2_f_chunks_that_a_retry_inherited_are_kept_although_their_upload_is_fenced()
 #[test]
 fn p1_d_an_upload_that_outlives_the_collectors_timeout_fails_or_is_whole() {
     let builder = Cluster::builder().env("KEELHAUL_DEFECT", "rare-renewal");
-    let cluster = Harness::start(builder.set("keeper.abandon_after=2s"));
+    let cluster = Harness::start_unhedged(builder.set("keeper.abandon_after=2s"));
     let ending = cluster.runtime.block_on(async {
         let bytes = random_bytes(1, LONG + MIB);
         let mut upload = cluster.client.upload(BUCKET, "slow", None, PutOptions::default());

@@ -48,7 +48,7 @@ fn expect_refusal(cluster: &Cluster, storage: &[String], reason: &str) {
 
 #[test]
 fn p1_b_an_empty_root_shard_gets_no_new_map_and_costs_no_chunk() {
-    let cluster = Harness::start(Cluster::builder());
+    let cluster = Harness::start_unhedged(Cluster::builder());
     cluster.fill("kept", 50);
     cluster.wait_exact();
     replace_root_shard(&cluster);

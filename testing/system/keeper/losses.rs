@@ -487,7 +487,8 @@ fn damaged_last_copies_do_not_keep_nodes_that_were_given_up() {
 
 #[test]
 fn p1_c_several_dead_nodes_can_be_removed_and_what_only_they_had_is_named() {
-    let cluster = Harness::start(Cluster::builder().storage(6).set("keeper.dead_after=3s"));
+    let cluster =
+        Harness::start_unhedged(Cluster::builder().storage(6).set("keeper.dead_after=3s"));
     cluster.fill("objects", 200);
     cluster.wait_healthy();
     (0..3).for_each(|n| cluster.kill(&format!("storage-{n}")));

@@ -59,7 +59,8 @@ fn the_status_says_when_a_dead_node_s_groups_find_no_room_and_they_move_once_the
 
 #[test]
 fn a_node_that_returns_is_sent_only_what_it_missed_whether_or_not_its_moves_have_ended() {
-    let cluster = Harness::start(Cluster::builder().storage(7).set("keeper.dead_after=3s"));
+    let cluster =
+        Harness::start_unhedged(Cluster::builder().storage(7).set("keeper.dead_after=3s"));
     cluster.fill("before", 800);
     let held = bytes_on(&wait_settled(&cluster), "storage-0") as f64;
     for (rate, have_ended) in [("100MB/s", true), ("1MB/s", false)] {
@@ -83,7 +84,8 @@ fn a_node_that_returns_is_sent_only_what_it_missed_whether_or_not_its_moves_have
 
 #[test]
 fn p1_c_a_returning_node_s_damaged_copies_do_not_replace_good_ones() {
-    let cluster = Harness::start(Cluster::builder().storage(4).set("keeper.dead_after=3s"));
+    let cluster =
+        Harness::start_unhedged(Cluster::builder().storage(4).set("keeper.dead_after=3s"));
     let body = random_bytes(7, 2000);
     for name in (0..60).map(|number| format!("kept/{number}")) {
         let put = cluster.client.put(BUCKET, &name, body.clone(), Default::default());

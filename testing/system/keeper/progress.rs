@@ -21,7 +21,8 @@ fn follow_to_its_end(cluster: &Harness, kind: &str, node: &str) {
 
 #[test]
 fn a_repair_and_a_drain_each_show_their_progress() {
-    let cluster = Harness::start(Cluster::builder().storage(4).set("keeper.repair_rate=1MB/s"));
+    let cluster =
+        Harness::start_unhedged(Cluster::builder().storage(4).set("keeper.repair_rate=1MB/s"));
     cluster.fill("objects", 150);
     let status = cluster.wait_status("it is healthy", |status| status["healthy"] == true);
     let used =

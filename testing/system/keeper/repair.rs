@@ -41,7 +41,7 @@ fn p1_c_a_write_accepted_while_a_node_is_down_gets_its_third_copy() {
 #[test]
 fn p1_c_a_dead_nodes_groups_move_although_the_keeper_dies_halfway() {
     let builder = Cluster::builder().set("keeper.dead_after=3s").set("keeper.repair_rate=4MB/s");
-    let cluster = Harness::start(builder);
+    let cluster = Harness::start_unhedged(builder);
     cluster.fill("before", 500);
     let (leader, _) = cluster.keepers();
     cluster.wipe("storage-0");
@@ -87,7 +87,7 @@ fn a_node_that_takes_longer_than_dead_after_to_start_holds_up_no_repair() {
 #[test]
 fn p1_b_a_node_that_was_given_up_for_dead_gets_its_share_back() {
     let builder = Cluster::builder().set("keeper.dead_after=3s").set("keeper.abandon_after=20s");
-    let cluster = Harness::start(builder);
+    let cluster = Harness::start_unhedged(builder);
     cluster.fill("before", 300);
     cluster.under_load(|| {
         cluster.pause("storage-0");
@@ -128,7 +128,8 @@ fn a_drained_node_hands_everything_over_while_clients_write() {
 #[test]
 fn p4_h_a_paused_leader_that_wakes_in_mid_move_does_no_harm() {
     let settings = ["keeper.dead_after=3s", "keeper.repair_rate=4MB/s", "keeper.grace=1s"];
-    let cluster = Harness::start(settings.iter().fold(Cluster::builder(), |b, s| b.set(s)));
+    let cluster =
+        Harness::start_unhedged(settings.iter().fold(Cluster::builder(), |b, s| b.set(s)));
     cluster.fill("kept", 300);
     cluster.fill("deleted", 100);
     let (leader, standby) = cluster.keepers();

@@ -53,6 +53,7 @@ async fn prepare(client: &Client, verb: &mut Operation) {
         Verb::Follow(it) => (it.bucket, it.name) = (bucket, large),
         Verb::Head(it) => (it.bucket, it.name) = (bucket, large),
         Verb::Probe(it) => (it.bucket, it.name) = (bucket, large),
+        Verb::Trial(it) => (it.bucket, it.name) = (bucket, large),
         Verb::Delete(it) => (it.bucket, it.name, it.key) = (bucket, name, key),
         Verb::RemoveVersion(it) => (it.bucket, it.name, it.key) = (bucket, name, key),
         Verb::Copy(it) => {

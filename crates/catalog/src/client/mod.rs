@@ -233,6 +233,12 @@ impl Catalog {
         shard.read(Query::keys([]), retry).await.is_ok() || shard.0.reaches_leader()
     }
 
+    /// Whether the root shard answers a read of no keys, which no write can hold back, within `timeout`.
+    pub async fn root_answers(&self, timeout: Duration) -> bool {
+        let retry = &mut Retry::until(Instant::now() + timeout);
+        self.router.maps.root.shard.read(Query::keys([]), retry).await.is_ok()
+    }
+
     /// Whether the root shard holds a map just now.
     pub async fn has_map(&self) -> Result<bool> {
         self.router.maps.exists().await

@@ -42,24 +42,31 @@ impl Waiter<'_> {
         has_excuse: impl Fn() -> bool,
         open: impl Fn(&Arc<Link>) -> Option<T>,
     ) -> T {
-        let (pool, hedges) = (self.pool, &self.pool.hedges);
         loop {
-            let (waited, usual) = (self.since.elapsed(), hedges.delay(self.step));
+            let (waited, usual) = (self.since.elapsed(), self.pool.hedges.delay(self.step));
             let early = patience(self.step, usual, Elsewhere::default()).saturating_sub(waited);
             // An excuse is looked for a little early, since that may take a ping.
             if early <= LEAST_DELAY / 2
                 && !has_excuse()
                 && early.is_zero()
-                && let Some((link, elsewhere)) = pool.link_for_rival(self.gateways)
-                && waited >= patience(self.step, usual, elsewhere)
-                && hedges.budget.try_spend()
+                && let Some(opened) = self.if_late(&open)
             {
-                match open(&link) {
-                    Some(opened) => return opened,
-                    None => hedges.budget.grant(1),
-                }
+                return opened;
             }
             sleep(early.max(LOOK_AGAIN).max(waited / LOOKS_PER_DOUBLING)).await;
         }
+    }
+
+    /// The same, if it is late already.
+    pub(crate) fn if_late<T>(&self, open: impl FnOnce(&Arc<Link>) -> Option<T>) -> Option<T> {
+        let (hedges, (link, elsewhere)) =
+            (&self.pool.hedges, self.pool.link_for_rival(self.gateways)?);
+        let is_late =
+            self.since.elapsed() >= patience(self.step, hedges.delay(self.step), elsewhere);
+        let opened = (is_late && hedges.budget.try_spend()).then(|| open(&link))?;
+        if opened.is_none() {
+            hedges.refund();
+        }
+        opened
     }
 }

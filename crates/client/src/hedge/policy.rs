@@ -26,6 +26,8 @@ pub(crate) enum Step {
     Page,
     /// A transfer's next block, or a large upload's commit.
     Transfer,
+    /// A gateway's trial, which waits for no disk.
+    Trial,
 }
 
 /// How long the calls of one kind usually take, at whichever gateway answers them.

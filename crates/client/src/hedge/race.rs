@@ -144,7 +144,7 @@ impl Entrant {
         let took = winner.began.elapsed();
         for loser in self.rivals.iter().filter(|it| has_outrun(took, it.began.elapsed())) {
             pool.was_outrun(&loser.gateway);
-            pool.hedges.budget.grant(1);
+            pool.hedges.refund();
         }
     }
 }

@@ -10,8 +10,8 @@ use super::policy::{Step, Usual};
 /// What all of a client's races share.
 pub(crate) struct Hedges {
     pub(super) budget: RetryBudget,
-    /// By [`Step`]. That of transfers stays as it began.
-    usual: [Mutex<Usual>; 4],
+    /// By [`Step`]. Those of transfers and trials stay as they began.
+    usual: [Mutex<Usual>; 5],
 }
 
 impl Hedges {
@@ -27,6 +27,11 @@ impl Hedges {
 
     pub(super) fn delay(&self, step: Step) -> Duration {
         self.usual[step as usize].lock().delay()
+    }
+
+    /// A rival has been no extra load, and gets its price back.
+    pub(crate) fn refund(&self) {
+        self.budget.grant(1);
     }
 
     /// An attempt has been answered in `took`.

@@ -1,5 +1,5 @@
 //! The task that keeps one subchannel connected: it redials when the connection is lost,
-//! leaves a gateway that is silent, slow or cut off, and returns to its assigned gateway when it can.
+//! leaves a gateway that is silent or keeps losing its trials, and returns to its assigned gateway when it can.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -54,12 +54,8 @@ impl Connector<'_> {
                     link.connection.abort();
                     Some(other)
                 }
-                other = self.leave_slow(&link) => {
-                    tracing::info!(from = %link.gateway, to = %other.gateway, "left a slow gateway");
-                    Some(other)
-                }
-                other = self.leave_cut_off(&link) => {
-                    tracing::info!(from = %link.gateway, to = %other.gateway, "left a gateway that is cut off");
+                other = self.leave_outrun(&link) => {
+                    tracing::info!(from = %link.gateway, to = %other.gateway, "left a gateway that lost its trials");
                     Some(other)
                 }
                 assigned = self.return_to_assigned(&link) => Some(assigned),
@@ -68,10 +64,8 @@ impl Connector<'_> {
             let is_short_lived = link.welcomed_at.elapsed() < ANSWER_TIME;
             short_lives = if is_short_lived { short_lives + 1 } else { 0 };
             self.retire(&link);
-            // Stalled downloads would keep the old connection open for ever. Those on a gateway
-            // that is cut off are left to the monitor.
-            let has_moved = replacement.as_ref().is_some_and(|next| next.address != link.address);
-            if has_moved && !link.connection.is_cut_off() {
+            // Stalled downloads would keep the old connection open for ever.
+            if replacement.as_ref().is_some_and(|next| next.address != link.address) {
                 link.connection.give_up();
             }
             next = match replacement {
@@ -214,60 +208,25 @@ impl Connector<'_> {
         }
     }
 
-    /// Returns a connection to another gateway, once `link`'s has stayed far slower than the pool's
-    /// others. A subchannel leaves only its assigned gateway for this: its own bulk may be what
-    /// delays its pings.
-    async fn leave_slow(self, link: &Link) -> Arc<Link> {
+    /// Returns a connection to another gateway, once `link`'s has lost every trial for a while. A subchannel
+    /// leaves only its assigned gateway for being slow: its own bulk may be what delays its trials.
+    async fn leave_outrun(self, link: &Link) -> Arc<Link> {
+        let gateways = &self.pool.directory.gateways;
         loop {
-            link.until(|status| status == Status::Slow).await;
-            let assigned = self.pool.directory.gateways.lock().assigned(self.index);
+            link.until(|status| matches!(status, Status::Slow | Status::CutOff)).await;
+            let is_assigned = gateways.lock().assigned(self.index).as_ref() == Some(&link.address);
             let retiring = self.pool.subchannels[self.index].retiring.lock().len();
             let other = self.reusable(|address| *address != link.address);
-            if assigned.as_ref() == Some(&link.address)
-                && (other.is_some() || retiring < MAX_RETIRING)
+            if link.status() == Status::CutOff
+                || is_assigned && (other.is_some() || retiring < MAX_RETIRING)
             {
-                // It stays away for several times as long as it took to leave, so it cannot flap.
-                link.health.eject(4 * SETTLE_TIME, Instant::now());
+                gateways.lock().shun(&link.address);
                 return match other {
                     Some(other) => other,
                     None => self.connect(Some(&link.address)).await,
                 };
             }
-            sleep(SETTLE_TIME).await;
-        }
-    }
-
-    /// Returns a connection to a gateway that is in touch with the cluster, while `link`'s is not.
-    /// If all are cut off, `link` is kept: it still serves whatever the outage has spared.
-    async fn leave_cut_off(self, link: &Link) -> Arc<Link> {
-        loop {
-            link.until(|status| status == Status::CutOff).await;
-            tokio::select! {
-                other = self.find_in_touch(&link.address) => return other,
-                () = link.until(|status| status != Status::CutOff) => {}
-            }
-            self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
-        }
-    }
-
-    /// Dials the gateways other than `except`, one at a time, until one is not cut off. The pauses
-    /// double, so an outage of the catalog costs each client a handshake every few seconds.
-    async fn find_in_touch(self, except: &Address) -> Arc<Link> {
-        let (directory, _searching) = (&self.pool.directory, self.pool.search.lock().await);
-        let (mut tried, mut pause) = (vec![except.clone()], ANSWER_TIME / 4);
-        loop {
-            let next = directory.gateways.lock().choose(self.index, &tried);
-            if let Some(address) = next {
-                tried.push(address.clone());
-                match timeout(HEDGE_AFTER, directory.dial(self.index, address)).await {
-                    Ok(Ok(link)) if !link.was_cut_off => return link,
-                    _ => {}
-                }
-            } else {
-                tried.truncate(1);
-            }
-            sleep(at_least(pause)).await;
-            pause = (2 * pause).min(2 * SETTLE_TIME);
+            sleep(ANSWER_TIME).await;
         }
     }
 
@@ -281,7 +240,7 @@ impl Connector<'_> {
     }
 
     /// Returns a connection to this subchannel's assigned gateway, once `link` is elsewhere or old,
-    /// unless that gateway is ejected; or one that shows a new token.
+    /// unless that gateway is shunned; or one that shows a new token.
     async fn return_to_assigned(self, link: &Link) -> Arc<Link> {
         let directory = &self.pool.directory;
         // A name, or a proxy, may have come to stand for other gateways.
@@ -294,7 +253,7 @@ impl Connector<'_> {
                 return link;
             }
             let Some(assigned) = directory.gateways.lock().assigned(self.index) else { continue };
-            if directory.gateways.lock().health(&assigned).is_ejected(Instant::now()) {
+            if directory.gateways.lock().is_shunned(&assigned) {
                 continue;
             }
             if let Some(returned) =

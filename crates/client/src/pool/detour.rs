@@ -1,5 +1,5 @@
 //! One more connection, when all the others lead to one gateway: for the retries that it has refused,
-//! for the rivals of calls that are late there, or to compare its pings with.
+//! for the rivals of calls that are late there, or to compare it with.
 //!
 //! A gateway may have lost one shard, or a few storage nodes, and serve everything else. It does not
 //! count as cut off for that (O-79), and nor is it left: if that part is down for all, the transfers
@@ -59,11 +59,6 @@ impl Pool {
         while !(self.links_beyond(gateway).iter().flatten().any(has_room) && is_queue_empty()) {
             sleep(POLL_PERIOD).await;
         }
-    }
-
-    /// Asks for a connection to another gateway than `link`'s, unless there is one, to compare with.
-    pub(super) fn look_for_better(&self, link: &Link) {
-        self.links_beyond(&link.gateway);
     }
 
     /// The connections to other gateways than `gateway`, unless it is the only one that is known. If

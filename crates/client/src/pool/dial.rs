@@ -137,10 +137,9 @@ impl Directory {
                 }
                 Ok(Arc::new(Link {
                     connection,
-                    health: gateways.health(&address),
                     load: Load::new(Instant::now()),
                     status: Default::default(),
-                    outrun_at: Default::default(),
+                    record: Default::default(),
                     address,
                     subchannel,
                     gateway: welcome.gateway.into(),

@@ -9,11 +9,11 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_mux::Health;
+use keelhaul_mux::Cooldown;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::Instant;
 
-use crate::timing::MEMBERSHIP_AGE;
+use crate::timing::{MEMBERSHIP_AGE, SETTLE_TIME};
 
 /// More than any cluster has. It bounds what a gateway can make us remember.
 const MAX_GATEWAYS: usize = 2048;
@@ -22,8 +22,9 @@ const MAX_GATEWAYS: usize = 2048;
 /// may have so many more connections than the idlest. With fewer, one that hangs delays more new clients.
 const ASSIGNERS: usize = 4;
 
-/// Each return to a gateway that has not mended delays some requests by about half a second.
-const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(64);
+/// A subchannel stays away from a gateway for several times as long as it took to leave, so it cannot flap.
+/// Each return to one that has not mended makes some calls late.
+const COOLDOWNS: RangeInclusive<Duration> = SETTLE_TIME.saturating_mul(4)..=Duration::from_secs(64);
 
 /// A gateway's `host:port`.
 pub(super) type Address = Arc<str>;
@@ -46,7 +47,7 @@ struct Gateway {
     is_configured: bool,
     /// The first and the last of an unbroken run of failures.
     failing: Option<(Instant, Instant)>,
-    health: Arc<Health>,
+    shunned: Cooldown,
 }
 
 #[derive(Clone, Default)]
@@ -127,9 +128,9 @@ impl Gateways {
                 Err(index) if self.known.len() < MAX_GATEWAYS => {
                     let address = Address::from(address);
                     added.push(address.clone());
-                    let health = Arc::new(Health::new(COOLDOWNS));
+                    let shunned = Cooldown::default();
                     let gateway =
-                        Gateway { address, is_member: true, is_configured, failing: None, health };
+                        Gateway { address, is_member: true, is_configured, failing: None, shunned };
                     self.known.insert(index, gateway);
                 }
                 Err(_) => {}
@@ -169,7 +170,7 @@ impl Gateways {
             let load = self.subchannels.iter().filter(|other| is(&other.at)).count();
             let is_away = !is(&self.subchannels[subchannel].assigned);
             let is_near = except.iter().any(|other| host(other) == host(&gateway.address));
-            (failed_at, gateway.health.is_ejected(now), is_away, !gateway.is_member, is_near, load)
+            (failed_at, gateway.shunned.is_active(now), is_away, !gateway.is_member, is_near, load)
         };
         let candidates = self.known.iter().filter(|gateway| !except.contains(&gateway.address));
         let ranked: Vec<_> = candidates.map(|gateway| (rank(gateway), &gateway.address)).collect();
@@ -190,9 +191,13 @@ impl Gateways {
         self.known.len()
     }
 
-    /// A gateway that there was no room to remember has a record of its own for each connection.
-    pub(super) fn health(&mut self, address: &str) -> Arc<Health> {
-        self.find(address).map_or_else(|| Arc::new(Health::new(COOLDOWNS)), |it| it.health.clone())
+    /// A subchannel has left this gateway, for its trials.
+    pub(super) fn shun(&mut self, address: &str) {
+        self.find(address).into_iter().for_each(|it| it.shunned.begin(COOLDOWNS, Instant::now()));
+    }
+
+    pub(super) fn is_shunned(&mut self, address: &str) -> bool {
+        self.find(address).is_some_and(|it| it.shunned.is_active(Instant::now()))
     }
 
     pub(super) fn assigned(&self, subchannel: usize) -> Option<Address> {

@@ -3,14 +3,20 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_mux::{ClientStream, Connection, Health, Open};
+use keelhaul_mux::{ClientStream, Connection, Open};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::gateways::Address;
 use super::load::{Load, Outstanding};
+use super::record::Record;
+use super::rivals::QUEUE_BYTES;
 use crate::Key;
-use crate::timing::SETTLE_TIME;
+use crate::hedge::LEAST_DELAY;
+use crate::timing::ANSWER_TIME;
+
+/// A ping that lags by so much has met a queue.
+const QUEUE_LAG: Duration = LEAST_DELAY.checked_div(3).unwrap();
 
 /// How long a ping goes unanswered, with nothing else heard and beyond the link's own slack, before we
 /// look for another gateway. Shorter leaves a dead gateway sooner, and dials more often for one that has only paused.
@@ -21,8 +27,11 @@ const SILENT_AFTER: Duration = Duration::from_millis(600);
 pub(super) enum Status {
     #[default]
     Good,
+    /// Its gateway has lately lost a race, so new calls avoid it.
     Ejected,
+    /// It has lost every trial for a while. It is replaced, and its downloads move.
     Slow,
+    /// The same, and it could not serve at all. Its uploads move too.
     CutOff,
     Silent,
 }
@@ -31,12 +40,9 @@ pub(super) enum Status {
 pub(crate) struct Link {
     pub(super) connection: Connection,
     pub(super) address: Address,
-    /// Its gateway's.
-    pub(super) health: Arc<Health>,
     pub(super) load: Arc<Load>,
     pub(super) status: tokio::sync::watch::Sender<Status>,
-    /// When an attempt at its gateway last lost a race by far.
-    pub(super) outrun_at: Mutex<Option<Instant>>,
+    pub(super) record: Mutex<Record>,
     pub(crate) subchannel: usize,
     /// The gateway's name.
     pub(crate) gateway: Arc<str>,
@@ -65,8 +71,17 @@ impl Link {
 
     /// Whether there is lately some sign that its gateway cannot serve.
     pub(crate) fn is_in_trouble(&self) -> bool {
-        self.status() >= Status::CutOff
-            || self.outrun_at.lock().is_some_and(|at| at.elapsed() < SETTLE_TIME)
+        !self.is_good()
+    }
+
+    /// Whether its latest ping has met a queue.
+    pub(super) fn lags(&self) -> bool {
+        self.connection.lag(ANSWER_TIME).is_some_and(|it| it >= QUEUE_LAG)
+    }
+
+    /// Whether its blocks are moving, but so few that it cannot be told whose link holds them back.
+    pub(crate) fn trickles(&self) -> bool {
+        self.connection.moving_bytes().is_some_and(|it| it < QUEUE_BYTES) && self.lags()
     }
 
     /// Counts a small operation in its load.

@@ -14,9 +14,11 @@ mod membership;
 mod monitor;
 mod pacing;
 mod pulse;
+mod record;
 mod rivals;
 mod route;
 mod spares;
+mod trial;
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -77,8 +79,8 @@ pub(crate) struct Pool {
     early_until: OnceLock<Instant>,
     /// Why the last round of dials failed, unless a dial has succeeded since.
     dial_error: Mutex<Option<Error>>,
-    /// Held by the one subchannel that may look for a gateway that is not cut off. There may be none.
-    search: tokio::sync::Mutex<()>,
+    /// Some connection is due for a trial.
+    doubted: Notify,
     /// Small operations wait apart from the rest, since they may take slots that those may not.
     queue: Queue,
     small_queue: Queue,
@@ -129,7 +131,7 @@ impl Pool {
             started_at: Instant::now(),
             early_until: OnceLock::new(),
             dial_error: Mutex::new(None),
-            search: Default::default(),
+            doubted: Notify::new(),
             queue: Queue::default(),
             small_queue: Queue::default(),
         });
@@ -137,6 +139,7 @@ impl Pool {
             tasks.spawn(connector::keep_connected(pool.clone(), subchannel));
         }
         tasks.spawn(monitor::run(pool.clone()));
+        tasks.spawn(trial::run(pool.clone()));
         tasks.spawn(pacing::run(pool.clone()));
         tasks.spawn(detour::run(pool.clone()));
         if config.discover {
@@ -194,7 +197,10 @@ impl Pool {
         self.links().any(|link| link.connection.waiting() > 0)
     }
 
-    fn set_status(&self, link: &Link, status: Status) {
+    /// Brings `link`'s status up to date.
+    fn judge(&self, link: &Link) {
+        let by_races = link.record.lock().status(Instant::now());
+        let status = if link.is_silent() { Status::Silent } else { by_races };
         if link.status.send_if_modified(|old| std::mem::replace(old, status) != status) {
             tracing::debug!(gateway = %link.gateway, ?status, "a connection's status changed");
             self.changed.notify_waiters();

@@ -1,19 +1,16 @@
 //! What [a late attempt](crate::hedge) asks of the pool.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use keelhaul_mux::Place;
 use tokio::time::Instant;
 
 use super::link::Status;
-use super::monitor::QUEUE_BYTES;
 use super::{Link, Pool};
 use crate::hedge::{Elsewhere, LEAST_DELAY};
-use crate::timing::ANSWER_TIME;
 
-/// A ping that lags by so much has met a queue.
-const QUEUE_LAG: Duration = LEAST_DELAY.checked_div(3).unwrap();
+/// A connection that has lately carried so many bytes may have a queue of its own.
+pub(super) const QUEUE_BYTES: u64 = 64 << 10;
 
 impl Pool {
     /// The best connection that leads to none of `gateways`. If all lead to the last of them, this asks
@@ -30,32 +27,37 @@ impl Pool {
     }
 
     /// Whether a stream may only be waiting behind the bytes that its connection is carrying.
-    ///
-    /// A slow link at this end delays all connections that are busy. If another gateway's is as busy and
-    /// has no queue, the fault is at the far end.
     pub(crate) fn is_queued(&self, link: &Link, place: &Place) -> bool {
         let Some(bytes) = link.connection.moving_bytes() else { return false };
         let is_recent = |at: Instant| at.elapsed() < LEAST_DELAY + link.connection.slack();
         if place.advanced_at().is_some_and(is_recent) {
             return true;
-        } else if bytes < QUEUE_BYTES {
-            return false;
+        } else if bytes >= QUEUE_BYTES {
+            // The answers are for the next time that this is asked.
+            self.links().for_each(|it| it.connection.ping());
         }
-        let lags = |link: &Link| link.connection.lag(ANSWER_TIME).is_some_and(|it| it >= QUEUE_LAG);
+        self.has_own_queue(link)
+    }
+
+    /// Whether this client's own bytes may be what delays `link`.
+    ///
+    /// A slow link at this end delays all connections that are busy. If another gateway's is as busy and
+    /// has no queue, the fault is at the far end.
+    pub(super) fn has_own_queue(&self, link: &Link) -> bool {
+        let bytes = link.connection.moving_bytes().unwrap_or(0);
         let is_witness = |other: Arc<Link>| {
             other.gateway != link.gateway
                 && other.connection.moving_bytes().is_some_and(|it| 2 * it >= bytes)
-                && !lags(&other)
+                && !other.lags()
         };
-        // The answers are for the next time that this is asked.
-        self.links().for_each(|it| it.connection.ping());
-        lags(link) && !self.links().any(is_witness)
+        bytes >= QUEUE_BYTES && link.lags() && !self.links().any(is_witness)
     }
 
     /// An attempt at `gateway` has lost a race by far.
     pub(crate) fn was_outrun(&self, gateway: &str) {
         for link in self.all_links().iter().filter(|it| *it.gateway == *gateway) {
-            *link.outrun_at.lock() = Some(Instant::now());
+            link.record.lock().was_outrun(Instant::now());
+            self.judge(link);
         }
     }
 }

@@ -113,7 +113,8 @@ impl<'a, S: Source> Sender<'a, S> {
 
     /// Moves the body to the end of what the gateway says is saved.
     async fn resume(&mut self) -> Result<(), Stop> {
-        let head = unless_stuck(&self.operation.client, self.exchange, self.exchange.stream.head());
+        let upload = (&self.operation.client, self.resumption);
+        let head = unless_stuck(upload, self.exchange, self.exchange.stream.head());
         let head = self.operation.wait("the checkpoint", head).await?;
         let start = PutStart::decode(head.ok_or(EARLY_ANSWER)?)?;
         let Progress { size, checksum, .. } = start.saved.unwrap_or_default();
@@ -182,7 +183,7 @@ impl<'a, S: Source> Sender<'a, S> {
         let Operation { client, retry, .. } = &mut *self.operation;
         let queued_to = if self.burst.is_empty() { sums.sent.size } else { self.burst.sent() };
         let outflow = Outflow { retry, place: self.exchange.stream.place(), queued_to, gone };
-        (outflow, Listener::new(client, self.exchange, backlog, checkpoint))
+        (outflow, Listener::new((client, self.resumption), self.exchange, backlog, checkpoint))
     }
 
     fn note_wait(&mut self, waited: Duration) {
@@ -272,7 +273,8 @@ impl<'a, S: Source> Sender<'a, S> {
                     wake = async { Box::pin(idle(client, is_gathering)).await }, if holds_memory => Ok(wake),
                 }
             };
-            let mut listener = Listener::new(client, self.exchange, backlog, checkpoint);
+            let mut listener =
+                Listener::new((client, self.resumption), self.exchange, backlog, checkpoint);
             let wake =
                 self.operation.wait_without_timeout("the source", listener.during(ready)).await;
             match wake? {
@@ -374,6 +376,7 @@ async fn idle(client: &Client, is_gathering: bool) -> Wake {
 /// Keeps an ear on the gateway while the upload waits for something else.
 struct Listener<'a> {
     client: &'a Client,
+    resumption: Resumption<'a>,
     exchange: &'a Exchange,
     stream: &'a ClientStream,
     backlog: &'a mut Option<Backlog>,
@@ -382,19 +385,19 @@ struct Listener<'a> {
 
 impl<'a> Listener<'a> {
     fn new(
-        client: &'a Client,
+        (client, resumption): (&'a Client, Resumption<'a>),
         exchange: &'a Exchange,
         backlog: &'a mut Option<Backlog>,
         checkpoint: &'a mut Checkpoint,
     ) -> Self {
-        Self { client, exchange, stream: &exchange.stream, backlog, checkpoint }
+        Self { client, resumption, exchange, stream: &exchange.stream, backlog, checkpoint }
     }
 
     fn unless_stuck<T, F: Future<Output = Result<T, keelhaul_mux::Error>>>(
         &self,
         future: F,
     ) -> impl Future<Output = Result<T, Fault>> + use<'a, T, F> {
-        unless_stuck(self.client, self.exchange, future)
+        unless_stuck((self.client, self.resumption), self.exchange, future)
     }
 
     /// Runs `future` until it completes or the stream ends.

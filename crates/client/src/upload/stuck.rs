@@ -1,22 +1,24 @@
-//! An upload that stands still leaves a gateway which is known to be in trouble (O-80).
+//! An upload that stands still leaves a gateway which has lost a race (O-80).
 //!
-//! It cannot race, since it has one source and its key has one checkpoint, and a move costs all that it
-//! has sent since that. A slow disk or a full queue stops it too, on any gateway. So it needs a second
-//! witness: a call that another gateway has outrun, or the gateway's own word.
+//! It cannot race itself, since it has one source and its key has one checkpoint, and a move costs all that
+//! it has sent since that. A slow disk or a full queue stops it too, on any gateway. So it has its gateway
+//! tried, with a small call about its name (O-81).
 
+use keelhaul_model::object::{Trial, request};
 use tokio::time::{Instant, sleep};
 
+use super::send::Resumption;
 use crate::Client;
 use crate::error::Fault;
 use crate::exchange::Exchange;
-use crate::hedge::{Step, Waiter};
-use crate::timing::ANSWER_TIME;
+use crate::hedge::{LEAST_DELAY, Step, Waiter};
+use crate::timing::{ANSWER_TIME, POLL_PERIOD};
 
 const LEFT: &str = "it stood still on a gateway that is in trouble";
 
 /// Waits for something that the gateway owes an upload.
 pub(super) async fn unless_stuck<T>(
-    client: &Client,
+    (client, upload): (&Client, Resumption<'_>),
     exchange: &Exchange,
     future: impl Future<Output = Result<T, keelhaul_mux::Error>>,
 ) -> Result<T, Fault> {
@@ -24,22 +26,33 @@ pub(super) async fn unless_stuck<T>(
         biased;
         result = future => Ok(result?),
         // Lazily boxed, since most waits are over at once.
-        () = async { Box::pin(until_stuck(client, exchange)).await } => Err(Fault::Lost(LEFT.into())),
+        () = async { Box::pin(until_stuck(client, upload, exchange)).await } => Err(Fault::Lost(LEFT.into())),
     }
 }
 
-async fn until_stuck(client: &Client, exchange: &Exchange) {
-    let gateways = std::slice::from_ref(&exchange.gateway);
+async fn until_stuck(client: &Client, upload: Resumption<'_>, exchange: &Exchange) {
+    let (pool, gateways) = (client.pool(), std::slice::from_ref(&exchange.gateway));
+    let subject = || match upload(None) {
+        request::Operation::Put(put) => Trial { bucket: put.bucket, name: put.name },
+        _ => Trial::default(),
+    };
+    let (mut since, mut queued) = (Instant::now(), exchange.stream.queued());
     loop {
-        let (since, queued) = (Instant::now(), exchange.stream.queued());
-        sleep(ANSWER_TIME).await;
-        let has_moved = || exchange.stream.queued() < queued;
-        let is_in_trouble = || exchange.link().is_some_and(|link| link.is_in_trouble());
-        let has_excuse = || !is_in_trouble() || exchange.waits_its_turn(client.pool());
-        let waiter = Waiter { pool: client.pool(), step: Step::Transfer, since, gateways };
-        if !has_moved()
-            && is_in_trouble()
-            && waiter.until_late(has_excuse, |it| (!it.is_in_trouble()).then(|| !has_moved())).await
+        sleep(POLL_PERIOD.max(since.elapsed() / 8)).await;
+        let Some(link) = exchange.link() else { continue };
+        if std::mem::replace(&mut queued, exchange.stream.queued()) > queued {
+            since = Instant::now();
+        }
+        // A trial that begins now is decided by the time that the upload is late.
+        if since.elapsed() + LEAST_DELAY < ANSWER_TIME {
+            continue;
+        }
+        let waiter = Waiter { pool, step: Step::Transfer, since, gateways };
+        if !link.is_in_trouble() {
+            pool.doubt(&link, subject);
+        } else if !link.trickles()
+            && !exchange.waits_its_turn(pool)
+            && waiter.if_late(|other| (!other.is_in_trouble()).then_some(())).is_some()
         {
             return;
         }

@@ -17,12 +17,13 @@ pub(crate) enum Kind {
     WaitingGet,
     Watch,
     Follow,
+    Trial,
     Admin,
     /// Turned away before its operation was known.
     Rejected,
 }
 
-pub(super) const KINDS: [&str; 13] = [
+pub(super) const KINDS: [&str; 14] = [
     "put",
     "get",
     "copy",
@@ -34,6 +35,7 @@ pub(super) const KINDS: [&str; 13] = [
     "waiting_get",
     "watch",
     "follow",
+    "trial",
     "admin",
     "rejected",
 ];
@@ -45,6 +47,7 @@ impl Kind {
             Operation::Get(get) if get.wait_ms > 0 => Self::WaitingGet,
             Operation::Watch(_) => Self::Watch,
             Operation::Follow(_) => Self::Follow,
+            Operation::Trial(_) => Self::Trial,
             Operation::Get(_) => Self::Get,
             Operation::Copy(_) | Operation::Set(_) => Self::Copy,
             Operation::Head(_) | Operation::Probe(_) => Self::Head,

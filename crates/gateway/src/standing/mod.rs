@@ -103,6 +103,7 @@ impl Standing {
     pub(crate) async fn keep(&self, gateway: &Gateway) {
         tokio::join!(
             self.follow_root(gateway),
+            repeat(|| self.ask_root_without_map(gateway)),
             repeat(|| self.ask_other_shards(gateway)),
             repeat(|| self.ask_storage(gateway)),
             self.await_replacement(gateway)
@@ -136,6 +137,13 @@ impl Standing {
             state.see(view);
             state.hear(asked, Answer::Root(has_answered));
         });
+    }
+
+    async fn ask_root_without_map(&self, gateway: &Gateway) {
+        let (asked, lacks_map) = (Moment::now(), self.state.borrow().lacks_map());
+        if lacks_map && gateway.catalog.root_answers(PEER_TIMEOUT).await {
+            self.update(gateway, |state| state.hear(asked, Answer::RootWithoutMap));
+        }
     }
 
     async fn ask_other_shards(&self, gateway: &Gateway) {

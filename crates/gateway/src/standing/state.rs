@@ -48,6 +48,8 @@ pub(super) enum Share {
 pub(super) enum Answer {
     /// Whether the gateway has read the latest map.
     Root(bool),
+    /// The root has answered some other read. A change of the map is not given out until it is secured.
+    RootWithoutMap,
     /// Whether some shard has answered.
     OtherShards(bool),
     Storage(Share),
@@ -89,7 +91,7 @@ impl Lease {
         const LATE: Duration = Duration::from_secs(LONG_LEASE.as_secs() / 3);
         match self {
             Self::Recovery => {
-                &[(Answer::Root(true), ALWAYS), (Answer::Storage(Share::HalfAndApart), SOON)]
+                &[(Answer::RootWithoutMap, ALWAYS), (Answer::Storage(Share::HalfAndApart), SOON)]
             }
             Self::Revocation => &[
                 (Answer::Root(true), ALWAYS),
@@ -104,7 +106,7 @@ impl Lease {
 impl Answer {
     fn peer(self) -> Peer {
         match self {
-            Self::Root(_) => Peer::Root,
+            Self::Root(_) | Self::RootWithoutMap => Peer::Root,
             Self::OtherShards(_) => Peer::OtherShards,
             Self::Storage(_) => Peer::Storage,
         }
@@ -113,6 +115,7 @@ impl Answer {
     fn covers(self, needed: Self) -> bool {
         match (self, needed) {
             (Self::Storage(share), Self::Storage(needed)) => share >= needed,
+            (Self::Root(true), Self::RootWithoutMap) => true,
             _ => self == needed,
         }
     }
@@ -206,6 +209,11 @@ impl State {
     /// One node alone may only have been given a wrong config.
     pub(super) fn is_replaced(&self) -> bool {
         self.moved_on.len() > 1
+    }
+
+    /// Whether its latest question for the map has gone unanswered.
+    pub(super) fn lacks_map(&self) -> bool {
+        !self.root_answers
     }
 
     /// The answers that are worth a question to `peer` just now.

@@ -32,7 +32,7 @@ enum Event {
     Unlisted,
 }
 
-const EVENTS: [Event; 16] = [
+const EVENTS: [Event; 17] = [
     Event::Time(10, 10),
     Event::Time(80, 80),
     Event::Time(90, 0),
@@ -40,6 +40,7 @@ const EVENTS: [Event; 16] = [
     Event::Time(0, -600),
     Event::Answer(Answer::Root(true)),
     Event::Answer(Answer::Root(false)),
+    Event::Answer(Answer::RootWithoutMap),
     Event::Answer(Answer::OtherShards(true)),
     Event::Answer(Answer::Storage(Share::Few)),
     Event::Answer(Answer::Storage(Share::Half)),
@@ -127,7 +128,8 @@ impl Run {
         };
         let has = |answer, least| matches!(answer, Answer::Storage(share) if share >= least);
         let vouches = |it| it == Answer::OtherShards(true) || has(it, Share::All);
-        within(10, &|it, _| it == Answer::Root(true) || has(it, Share::HalfAndApart))
+        let is_root = |it| matches!(it, Answer::Root(true) | Answer::RootWithoutMap);
+        within(10, &|it, _| is_root(it) || has(it, Share::HalfAndApart))
             && within(90, &|it, needs_root| it == Answer::Root(true) || !needs_root && vouches(it))
             && within(90, &|it, _| has(it, Share::Half))
     }
@@ -188,6 +190,16 @@ fn o_79_any_shard_keeps_it_serving_without_the_root() {
     let run = Run::serving().lasting(1000, ROOTLESS);
     assert!(run.verdict() == Verdict::Serve && !run.state.is_uninformed());
     assert!(run.state.is_cut_off());
+}
+
+#[test]
+fn o_79_a_root_that_holds_back_its_map_keeps_it_serving_for_as_long_as_one_that_does_not() {
+    let lasting = |seconds| {
+        let few = [Answer::Root(false), Answer::OtherShards(false), Answer::Storage(Share::Few)];
+        let second = |run: Run, _| run.lasting(1, few).then(Event::Answer(Answer::RootWithoutMap));
+        (0..seconds).fold(Run::serving(), second).verdict()
+    };
+    assert_eq!([89, 90].map(lasting), [Verdict::Serve, Verdict::Expired(Lease::Revocation)]);
 }
 
 #[test]

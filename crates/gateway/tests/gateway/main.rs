@@ -16,3 +16,4 @@ mod replica_faults;
 mod resuming;
 mod settings;
 mod stalls;
+mod trials;

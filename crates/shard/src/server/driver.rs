@@ -31,7 +31,7 @@ pub(super) struct Driver<E: Engine> {
     failed_copies: u64,
     witnesses: Witnesses,
     /// When the last one began, and who waits for it.
-    roll_call: Option<(Instant, oneshot::Sender<()>)>,
+    roll_call: Option<(Instant, oneshot::Sender<Instant>)>,
 }
 
 impl<E: Engine> Driver<E> {
@@ -70,7 +70,7 @@ impl<E: Engine> Driver<E> {
             self.member.advance(now, now_ms())?;
             self.publish();
             let answered = self.roll_call.take_if(|(at, _)| self.member.has_majority_since(*at));
-            answered.into_iter().for_each(|(_, caller)| _ = caller.send(()));
+            answered.into_iter().for_each(|(at, caller)| _ = caller.send(at));
             self.run.subscribers.report(self.member.written_keys());
             self.act(inbox.is_empty())?;
 

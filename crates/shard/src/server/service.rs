@@ -161,6 +161,7 @@ impl<E: Engine> Run<E> {
                 let passed = Box::pin(self.stand_trial(trial.clone())).await;
                 passed.map(|lag| Response {
                     lag_us: lag.as_micros() as u64,
+                    strain_us: self.strain_after(lag).as_micros() as u64,
                     ..self.response(&self.status.read())
                 })
             }

@@ -52,8 +52,8 @@ pub(super) enum Event<E: Engine> {
     Witnessed(u64, Heard),
     Order(Order, oneshot::Sender<Option<Standing>>),
     Complaint(Complaint),
-    /// The caller is told when a majority has answered a ping.
-    RollCall(oneshot::Sender<()>),
+    /// The caller is told when a majority has answered a ping, and when that was sent.
+    RollCall(oneshot::Sender<std::time::Instant>),
     ProceedWithoutProof,
     Failed(DiskError),
 }

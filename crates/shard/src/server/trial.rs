@@ -48,11 +48,17 @@ impl<E: Engine> Run<E> {
         self.docket.wanted.notify_one();
         let next = last.wait_for(|it| it.is_some_and(|it| it.began >= asked));
         match timeout(2 * LONGEST, next).await.ok().and_then(|it| *it.ok()?) {
-            Some(Outcome { due, began, ended, has_passed: true }) => {
-                Ok(began.saturating_duration_since(due.max(asked)) + ended.elapsed())
+            Some(Outcome { due, began, ended, passed: Some(waited) }) => {
+                Ok(began.saturating_duration_since(due.max(asked)) + waited + ended.elapsed())
             }
             _ => Err(Fault::Unavailable("this member could not serve the shard".into())),
         }
+    }
+
+    /// The member's [strain](super::docket::Strain), now that a trial has waited for a thread for `lag`.
+    pub(super) fn strain_after(&self, lag: Duration) -> Duration {
+        let served = self.server.metrics.commands.get() + self.server.metrics.queries.get();
+        self.docket.strain.lock().after(lag, served, Instant::now())
     }
 
     pub(super) async fn hold_trials(self: Arc<Self>) {
@@ -68,23 +74,24 @@ impl<E: Engine> Run<E> {
             }
             let began = Instant::now();
             let trial = async {
-                let both =
+                let (waited, has_witnesses) =
                     tokio::join!(self.reaches_majority(), self.reaches_witnesses(&mut dials));
-                both == (true, true)
+                waited.filter(|_| has_witnesses)
             };
             let is_fit = self.status.read().is_fit;
-            let has_passed = is_fit && timeout(LONGEST, trial).await == Ok(true);
+            let passed = if is_fit { timeout(LONGEST, trial).await.ok().flatten() } else { None };
             let ended = Instant::now();
-            self.docket.last.send_replace(Some(Outcome { due, began, ended, has_passed }));
+            self.docket.last.send_replace(Some(Outcome { due, began, ended, passed }));
             due = ended.max(began + SPACING);
             sleep_until(due).await;
         }
     }
 
-    async fn reaches_majority(&self) -> bool {
-        let (caller, answered) = oneshot::channel();
+    /// If it does: for how long that has waited for Raft's thread.
+    async fn reaches_majority(&self) -> Option<Duration> {
+        let (asked, (caller, answered)) = (Instant::now(), oneshot::channel());
         self.tell(Event::RollCall(caller)).await;
-        answered.await.is_ok()
+        Some(answered.await.ok()?.saturating_duration_since(asked.into_std()))
     }
 
     /// A shard that is open needs enough of them to confirm a write. One that is not must hear nearly all.

@@ -5,27 +5,15 @@ import (
 	"time"
 )
 
-func TestAPeerIsEjectedOnlyIfItIsLateMoreThanOneTimeInFive(t *testing.T) {
-	for every, want := range map[int]bool{6: false, 3: true} {
-		h, now := Health{}, time.Unix(1, 0)
-		for i := range 600 {
-			h.Record(time.Millisecond, i%every == 0, now)
-		}
-		if h.Ejected(now) != want {
-			t.Errorf("late one time in %d: ejected is %v", every, !want)
-		}
-	}
-}
-
 func TestACooldownDoublesOnlyWhileTheTroubleKeepsComingBack(t *testing.T) {
-	h, now := Health{}, time.Unix(1, 0)
-	for _, step := range [][2]time.Duration{{0, 1000}, {900, 2000}, {0, 4000}, {4000, 1000}} {
-		healthy, cooldown := step[0]*time.Millisecond, step[1]*time.Millisecond
+	c, now := Cooldown{}, time.Unix(1, 0)
+	for _, step := range [][2]time.Duration{{0, 8}, {7, 16}, {0, 32}, {32, 8}} {
+		healthy, cooldown := step[0]*time.Second, step[1]*time.Second
 		now = now.Add(healthy)
 		for range 10 {
-			h.Record(time.Second, true, now)
+			c.Begin(now)
 		}
-		if now = now.Add(cooldown); !h.Ejected(now.Add(-time.Millisecond)) || h.Ejected(now) {
+		if now = now.Add(cooldown); !c.IsActive(now.Add(-time.Millisecond)) || c.IsActive(now) {
 			t.Fatalf("after %v of health, the cooldown was not %v", healthy, cooldown)
 		}
 	}

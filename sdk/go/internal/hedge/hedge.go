@@ -27,6 +27,7 @@ const (
 	Write
 	Page     // a read whose answer is a document
 	Transfer // a transfer's next block, or a large upload's commit
+	Trial    // a gateway's trial, which waits for no disk
 )
 
 // Elsewhere is what is known of the best connection to a gateway that has no attempt of the call.
@@ -40,7 +41,7 @@ type Elsewhere struct {
 // full budget.
 type Hedges struct {
 	mu    sync.Mutex
-	usual [Transfer + 1]usual
+	usual [Trial + 1]usual
 	spent int // counted in calls
 }
 

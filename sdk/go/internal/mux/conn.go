@@ -159,6 +159,8 @@ type State struct {
 	BestRoundTrip time.Duration
 	// MovingBytes is what it has carried in the last second or two, or 0 unless its blocks are moving now.
 	MovingBytes int
+	// Slack is how long the link itself may keep the gateway from being heard.
+	Slack time.Duration
 }
 
 // State describes the connection as it is now.
@@ -177,6 +179,7 @@ func (c *Conn) State() State {
 		HasSlot:       len(c.unopened) < int(c.slots.limit-c.slots.used),
 		BestRoundTrip: c.bestRoundTrip,
 		MovingBytes:   c.flow.movingBytes(),
+		Slack:         c.flow.slack(),
 	}
 }
 
@@ -221,9 +224,23 @@ func (c *Conn) GiveUpDownloads() {
 // GiveUpStuckUploads does the same to each upload that has waited for the gateway for so long, without
 // moving, if pay allows.
 func (c *Conn) GiveUpStuckUploads(patience time.Duration, pay func() bool) {
-	c.giveUp(func(s *Stream) bool {
-		return s.isUpload && !s.waitingSince.IsZero() && time.Since(later(s.waitingSince, s.lastMoved())) >= patience && pay()
-	})
+	c.giveUp(func(s *Stream) bool { return s.isStuckUpload(patience) && pay() })
+}
+
+// StuckUpload names the object of such an upload, if there is one.
+func (c *Conn) StuckUpload(patience time.Duration) (bucket, name string, found bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, s := range c.streams {
+		if s.isStuckUpload(patience) {
+			return s.bucket, s.name, true
+		}
+	}
+	return "", "", false
+}
+
+func (s *Stream) isStuckUpload(patience time.Duration) bool {
+	return s.isUpload && !s.waitingSince.IsZero() && time.Since(later(s.waitingSince, s.lastMoved())) >= patience
 }
 
 func (c *Conn) giveUp(holds func(*Stream) bool) {

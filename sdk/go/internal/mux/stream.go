@@ -54,6 +54,10 @@ type Opening struct {
 	Small bool
 	// IsUpload means that a body will follow the request.
 	IsUpload bool
+	// Bucket and Name are those of its object.
+	Bucket, Name string
+	// IsTrial means that even a retired connection takes it.
+	IsTrial bool
 	// Clock bounds the waits for the gateway, and is told for how long the stream moves meanwhile.
 	Clock *Clock
 	// OnLoss, unless it is nil, is called in a goroutine of its own if the gateway fails the stream, or is lost.
@@ -70,7 +74,8 @@ type Stream struct {
 	changed chan struct{}
 	done    chan struct{}
 
-	isUpload bool
+	isUpload     bool
+	bucket, name string
 
 	// The rest is guarded by conn.mu.
 	id            uint32 // 0 until OPEN is written
@@ -115,7 +120,8 @@ type Stream struct {
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
 		conn: c, request: o.Request, clock: o.Clock, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
-		onLoss: o.OnLoss, madeAt: time.Now(), small: o.Small, isUpload: o.IsUpload, changed: make(chan struct{}, 1), done: make(chan struct{}),
+		onLoss: o.OnLoss, madeAt: time.Now(), small: o.Small, isUpload: o.IsUpload, bucket: o.Bucket, name: o.Name,
+		changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -123,7 +129,7 @@ func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	switch {
 	case ctx.Err() != nil:
 		s.finish(ctx.Err())
-	case c.err != nil || c.retired:
+	case c.err != nil || c.goingAway || (c.retired && !o.IsTrial):
 		s.finish(&Closed{Code: codeDraining})
 	default:
 		c.unopened = append(c.unopened, s)

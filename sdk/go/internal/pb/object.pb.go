@@ -424,6 +424,7 @@ type Request struct {
 	//	*Request_ReportRefusal
 	//	*Request_Probe
 	//	*Request_MirrorPlaces
+	//	*Request_Trial
 	Operation     isRequest_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -739,6 +740,15 @@ func (x *Request) GetMirrorPlaces() *MirrorPlaces {
 	return nil
 }
 
+func (x *Request) GetTrial() *Trial {
+	if x != nil {
+		if x, ok := x.Operation.(*Request_Trial); ok {
+			return x.Trial
+		}
+	}
+	return nil
+}
+
 type isRequest_Operation interface {
 	isRequest_Operation()
 }
@@ -855,6 +865,10 @@ type Request_MirrorPlaces struct {
 	MirrorPlaces *MirrorPlaces `protobuf:"bytes,81,opt,name=mirror_places,json=mirrorPlaces,proto3,oneof"`
 }
 
+type Request_Trial struct {
+	Trial *Trial `protobuf:"bytes,85,opt,name=trial,proto3,oneof"`
+}
+
 func (*Request_Put) isRequest_Operation() {}
 
 func (*Request_Get) isRequest_Operation() {}
@@ -911,6 +925,8 @@ func (*Request_Probe) isRequest_Operation() {}
 
 func (*Request_MirrorPlaces) isRequest_Operation() {}
 
+func (*Request_Trial) isRequest_Operation() {}
+
 // Makes a write take effect at most once. Scoped to (identity, bucket, name).
 type IdempotencyKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -927,7 +943,9 @@ type IdempotencyKey struct {
 	// Nobody will send this undated key after the retention time, so it may then be forgotten (O-18).
 	Passing bool `protobuf:"varint,5,opt,name=passing,proto3" json:"passing,omitempty"`
 	// A missing bucket is this key's result, for a day (O-74). Every attempt with the key must say so.
-	KeepsRefusal  bool `protobuf:"varint,6,opt,name=keeps_refusal,json=keepsRefusal,proto3" json:"keeps_refusal,omitempty"`
+	KeepsRefusal bool `protobuf:"varint,6,opt,name=keeps_refusal,json=keepsRefusal,proto3" json:"keeps_refusal,omitempty"`
+	// With a generation of 2^64 - 1: the gateway may bind the key in place of telling the generation (O-74).
+	MayBind       bool `protobuf:"varint,7,opt,name=may_bind,json=mayBind,proto3" json:"may_bind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1018,13 @@ func (x *IdempotencyKey) GetPassing() bool {
 func (x *IdempotencyKey) GetKeepsRefusal() bool {
 	if x != nil {
 		return x.KeepsRefusal
+	}
+	return false
+}
+
+func (x *IdempotencyKey) GetMayBind() bool {
+	if x != nil {
+		return x.MayBind
 	}
 	return false
 }
@@ -2654,6 +2679,60 @@ func (x *Probed) GetShard() uint32 {
 	return 0
 }
 
+// Asks whether the gateway could serve just now (O-81). The answer is empty.
+type Trial struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It reads from this name's shard, or with no bucket, from the root.
+	Bucket        string `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trial) Reset() {
+	*x = Trial{}
+	mi := &file_object_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trial) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trial) ProtoMessage() {}
+
+func (x *Trial) ProtoReflect() protoreflect.Message {
+	mi := &file_object_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trial.ProtoReflect.Descriptor instead.
+func (*Trial) Descriptor() ([]byte, []int) {
+	return file_object_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Trial) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Trial) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // Removes an object. The answer is Deleted.
 type Delete struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -2669,7 +2748,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2760,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[25]
+	mi := &file_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2773,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{25}
+	return file_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Delete) GetBucket() string {
@@ -2745,7 +2824,7 @@ type Deleted struct {
 
 func (x *Deleted) Reset() {
 	*x = Deleted{}
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2757,7 +2836,7 @@ func (x *Deleted) String() string {
 func (*Deleted) ProtoMessage() {}
 
 func (x *Deleted) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[26]
+	mi := &file_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2770,7 +2849,7 @@ func (x *Deleted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Deleted.ProtoReflect.Descriptor instead.
 func (*Deleted) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{26}
+	return file_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Deleted) GetVersion() uint64 {
@@ -2809,7 +2888,7 @@ type Set struct {
 
 func (x *Set) Reset() {
 	*x = Set{}
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +2900,7 @@ func (x *Set) String() string {
 func (*Set) ProtoMessage() {}
 
 func (x *Set) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[27]
+	mi := &file_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +2913,7 @@ func (x *Set) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Set.ProtoReflect.Descriptor instead.
 func (*Set) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{27}
+	return file_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Set) GetBucket() string {
@@ -2920,7 +2999,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2932,7 +3011,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[28]
+	mi := &file_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2945,7 +3024,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{28}
+	return file_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Edit) GetVersionId() uint64 {
@@ -3024,7 +3103,7 @@ type RemoveVersion struct {
 
 func (x *RemoveVersion) Reset() {
 	*x = RemoveVersion{}
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3115,7 @@ func (x *RemoveVersion) String() string {
 func (*RemoveVersion) ProtoMessage() {}
 
 func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[29]
+	mi := &file_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3128,7 @@ func (x *RemoveVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveVersion.ProtoReflect.Descriptor instead.
 func (*RemoveVersion) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{29}
+	return file_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RemoveVersion) GetBucket() string {
@@ -3090,7 +3169,7 @@ type VersionRemoved struct {
 
 func (x *VersionRemoved) Reset() {
 	*x = VersionRemoved{}
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3102,7 +3181,7 @@ func (x *VersionRemoved) String() string {
 func (*VersionRemoved) ProtoMessage() {}
 
 func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[30]
+	mi := &file_object_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3115,7 +3194,7 @@ func (x *VersionRemoved) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRemoved.ProtoReflect.Descriptor instead.
 func (*VersionRemoved) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{30}
+	return file_object_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VersionRemoved) GetFound() bool {
@@ -3149,7 +3228,7 @@ type ListVersions struct {
 
 func (x *ListVersions) Reset() {
 	*x = ListVersions{}
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3161,7 +3240,7 @@ func (x *ListVersions) String() string {
 func (*ListVersions) ProtoMessage() {}
 
 func (x *ListVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[31]
+	mi := &file_object_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3174,7 +3253,7 @@ func (x *ListVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListVersions.ProtoReflect.Descriptor instead.
 func (*ListVersions) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{31}
+	return file_object_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListVersions) GetList() *List {
@@ -3221,7 +3300,7 @@ type VersionEntry struct {
 
 func (x *VersionEntry) Reset() {
 	*x = VersionEntry{}
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3233,7 +3312,7 @@ func (x *VersionEntry) String() string {
 func (*VersionEntry) ProtoMessage() {}
 
 func (x *VersionEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[32]
+	mi := &file_object_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3246,7 +3325,7 @@ func (x *VersionEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionEntry.ProtoReflect.Descriptor instead.
 func (*VersionEntry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{32}
+	return file_object_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VersionEntry) GetName() string {
@@ -3300,7 +3379,7 @@ type VersionPage struct {
 
 func (x *VersionPage) Reset() {
 	*x = VersionPage{}
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3391,7 @@ func (x *VersionPage) String() string {
 func (*VersionPage) ProtoMessage() {}
 
 func (x *VersionPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[33]
+	mi := &file_object_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3404,7 @@ func (x *VersionPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionPage.ProtoReflect.Descriptor instead.
 func (*VersionPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{33}
+	return file_object_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VersionPage) GetEntries() []*VersionEntry {
@@ -3375,7 +3454,7 @@ type List struct {
 
 func (x *List) Reset() {
 	*x = List{}
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3466,7 @@ func (x *List) String() string {
 func (*List) ProtoMessage() {}
 
 func (x *List) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[34]
+	mi := &file_object_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3479,7 @@ func (x *List) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use List.ProtoReflect.Descriptor instead.
 func (*List) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{34}
+	return file_object_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *List) GetBucket() string {
@@ -3457,7 +3536,7 @@ type ListPage struct {
 
 func (x *ListPage) Reset() {
 	*x = ListPage{}
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3469,7 +3548,7 @@ func (x *ListPage) String() string {
 func (*ListPage) ProtoMessage() {}
 
 func (x *ListPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[35]
+	mi := &file_object_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3482,7 +3561,7 @@ func (x *ListPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage.ProtoReflect.Descriptor instead.
 func (*ListPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35}
+	return file_object_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListPage) GetEntries() []*ListPage_Entry {
@@ -3522,7 +3601,7 @@ type Watch struct {
 
 func (x *Watch) Reset() {
 	*x = Watch{}
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3613,7 @@ func (x *Watch) String() string {
 func (*Watch) ProtoMessage() {}
 
 func (x *Watch) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[36]
+	mi := &file_object_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3626,7 @@ func (x *Watch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watch.ProtoReflect.Descriptor instead.
 func (*Watch) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{36}
+	return file_object_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Watch) GetBucket() string {
@@ -3640,7 +3719,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3731,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[37]
+	mi := &file_object_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3744,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{37}
+	return file_object_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Change) GetName() string {
@@ -3726,7 +3805,7 @@ type ChangePage struct {
 
 func (x *ChangePage) Reset() {
 	*x = ChangePage{}
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3738,7 +3817,7 @@ func (x *ChangePage) String() string {
 func (*ChangePage) ProtoMessage() {}
 
 func (x *ChangePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[38]
+	mi := &file_object_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3751,7 +3830,7 @@ func (x *ChangePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
 func (*ChangePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{38}
+	return file_object_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ChangePage) GetChanges() []*Change {
@@ -3811,7 +3890,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3823,7 +3902,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[39]
+	mi := &file_object_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3836,7 +3915,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{39}
+	return file_object_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Copy) GetBucket() string {
@@ -3958,7 +4037,7 @@ type CreateMultipart struct {
 
 func (x *CreateMultipart) Reset() {
 	*x = CreateMultipart{}
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3970,7 +4049,7 @@ func (x *CreateMultipart) String() string {
 func (*CreateMultipart) ProtoMessage() {}
 
 func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[40]
+	mi := &file_object_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3983,7 +4062,7 @@ func (x *CreateMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateMultipart.ProtoReflect.Descriptor instead.
 func (*CreateMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{40}
+	return file_object_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CreateMultipart) GetBucket() string {
@@ -4052,7 +4131,7 @@ type MultipartCreated struct {
 
 func (x *MultipartCreated) Reset() {
 	*x = MultipartCreated{}
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4064,7 +4143,7 @@ func (x *MultipartCreated) String() string {
 func (*MultipartCreated) ProtoMessage() {}
 
 func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[41]
+	mi := &file_object_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4077,7 +4156,7 @@ func (x *MultipartCreated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartCreated.ProtoReflect.Descriptor instead.
 func (*MultipartCreated) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{41}
+	return file_object_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *MultipartCreated) GetId() []byte {
@@ -4099,7 +4178,7 @@ type PartId struct {
 
 func (x *PartId) Reset() {
 	*x = PartId{}
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4111,7 +4190,7 @@ func (x *PartId) String() string {
 func (*PartId) ProtoMessage() {}
 
 func (x *PartId) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[42]
+	mi := &file_object_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4124,7 +4203,7 @@ func (x *PartId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartId.ProtoReflect.Descriptor instead.
 func (*PartId) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{42}
+	return file_object_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PartId) GetMultipart() []byte {
@@ -4167,7 +4246,7 @@ type CompleteMultipart struct {
 
 func (x *CompleteMultipart) Reset() {
 	*x = CompleteMultipart{}
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4179,7 +4258,7 @@ func (x *CompleteMultipart) String() string {
 func (*CompleteMultipart) ProtoMessage() {}
 
 func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[43]
+	mi := &file_object_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4192,7 +4271,7 @@ func (x *CompleteMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteMultipart.ProtoReflect.Descriptor instead.
 func (*CompleteMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{43}
+	return file_object_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CompleteMultipart) GetBucket() string {
@@ -4292,7 +4371,7 @@ type AbortMultipart struct {
 
 func (x *AbortMultipart) Reset() {
 	*x = AbortMultipart{}
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4304,7 +4383,7 @@ func (x *AbortMultipart) String() string {
 func (*AbortMultipart) ProtoMessage() {}
 
 func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[44]
+	mi := &file_object_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,7 +4396,7 @@ func (x *AbortMultipart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbortMultipart.ProtoReflect.Descriptor instead.
 func (*AbortMultipart) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{44}
+	return file_object_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AbortMultipart) GetBucket() string {
@@ -4364,7 +4443,7 @@ type ListParts struct {
 
 func (x *ListParts) Reset() {
 	*x = ListParts{}
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4376,7 +4455,7 @@ func (x *ListParts) String() string {
 func (*ListParts) ProtoMessage() {}
 
 func (x *ListParts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[45]
+	mi := &file_object_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4389,7 +4468,7 @@ func (x *ListParts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListParts.ProtoReflect.Descriptor instead.
 func (*ListParts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{45}
+	return file_object_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListParts) GetBucket() string {
@@ -4441,7 +4520,7 @@ type PartInfo struct {
 
 func (x *PartInfo) Reset() {
 	*x = PartInfo{}
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4453,7 +4532,7 @@ func (x *PartInfo) String() string {
 func (*PartInfo) ProtoMessage() {}
 
 func (x *PartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[46]
+	mi := &file_object_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4466,7 +4545,7 @@ func (x *PartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartInfo.ProtoReflect.Descriptor instead.
 func (*PartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{46}
+	return file_object_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PartInfo) GetNumber() uint32 {
@@ -4516,7 +4595,7 @@ type PartPage struct {
 
 func (x *PartPage) Reset() {
 	*x = PartPage{}
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4528,7 +4607,7 @@ func (x *PartPage) String() string {
 func (*PartPage) ProtoMessage() {}
 
 func (x *PartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[47]
+	mi := &file_object_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4541,7 +4620,7 @@ func (x *PartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartPage.ProtoReflect.Descriptor instead.
 func (*PartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{47}
+	return file_object_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *PartPage) GetUpload() *MultipartInfo {
@@ -4580,7 +4659,7 @@ type MultipartInfo struct {
 
 func (x *MultipartInfo) Reset() {
 	*x = MultipartInfo{}
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4671,7 @@ func (x *MultipartInfo) String() string {
 func (*MultipartInfo) ProtoMessage() {}
 
 func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[48]
+	mi := &file_object_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4684,7 @@ func (x *MultipartInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartInfo.ProtoReflect.Descriptor instead.
 func (*MultipartInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{48}
+	return file_object_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *MultipartInfo) GetName() string {
@@ -4658,7 +4737,7 @@ type ListMultiparts struct {
 
 func (x *ListMultiparts) Reset() {
 	*x = ListMultiparts{}
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4670,7 +4749,7 @@ func (x *ListMultiparts) String() string {
 func (*ListMultiparts) ProtoMessage() {}
 
 func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[49]
+	mi := &file_object_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4683,7 +4762,7 @@ func (x *ListMultiparts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMultiparts.ProtoReflect.Descriptor instead.
 func (*ListMultiparts) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{49}
+	return file_object_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListMultiparts) GetBucket() string {
@@ -4726,7 +4805,7 @@ type MultipartPage struct {
 
 func (x *MultipartPage) Reset() {
 	*x = MultipartPage{}
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4738,7 +4817,7 @@ func (x *MultipartPage) String() string {
 func (*MultipartPage) ProtoMessage() {}
 
 func (x *MultipartPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[50]
+	mi := &file_object_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4751,7 +4830,7 @@ func (x *MultipartPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MultipartPage.ProtoReflect.Descriptor instead.
 func (*MultipartPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{50}
+	return file_object_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *MultipartPage) GetUploads() []*MultipartInfo {
@@ -4788,7 +4867,7 @@ type CreateBucket struct {
 
 func (x *CreateBucket) Reset() {
 	*x = CreateBucket{}
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4800,7 +4879,7 @@ func (x *CreateBucket) String() string {
 func (*CreateBucket) ProtoMessage() {}
 
 func (x *CreateBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[51]
+	mi := &file_object_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4813,7 +4892,7 @@ func (x *CreateBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucket.ProtoReflect.Descriptor instead.
 func (*CreateBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{51}
+	return file_object_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *CreateBucket) GetBucket() string {
@@ -4870,7 +4949,7 @@ type DeleteBucket struct {
 
 func (x *DeleteBucket) Reset() {
 	*x = DeleteBucket{}
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4882,7 +4961,7 @@ func (x *DeleteBucket) String() string {
 func (*DeleteBucket) ProtoMessage() {}
 
 func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[52]
+	mi := &file_object_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4895,7 +4974,7 @@ func (x *DeleteBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucket.ProtoReflect.Descriptor instead.
 func (*DeleteBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{52}
+	return file_object_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *DeleteBucket) GetBucket() string {
@@ -4922,7 +5001,7 @@ type ListBuckets struct {
 
 func (x *ListBuckets) Reset() {
 	*x = ListBuckets{}
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4934,7 +5013,7 @@ func (x *ListBuckets) String() string {
 func (*ListBuckets) ProtoMessage() {}
 
 func (x *ListBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[53]
+	mi := &file_object_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4947,7 +5026,7 @@ func (x *ListBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBuckets.ProtoReflect.Descriptor instead.
 func (*ListBuckets) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{53}
+	return file_object_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListBuckets) GetStartAfter() string {
@@ -4971,7 +5050,7 @@ type BucketInfo struct {
 
 func (x *BucketInfo) Reset() {
 	*x = BucketInfo{}
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4983,7 +5062,7 @@ func (x *BucketInfo) String() string {
 func (*BucketInfo) ProtoMessage() {}
 
 func (x *BucketInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[54]
+	mi := &file_object_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4996,7 +5075,7 @@ func (x *BucketInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketInfo.ProtoReflect.Descriptor instead.
 func (*BucketInfo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{54}
+	return file_object_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *BucketInfo) GetName() string {
@@ -5038,7 +5117,7 @@ type BucketPage struct {
 
 func (x *BucketPage) Reset() {
 	*x = BucketPage{}
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5050,7 +5129,7 @@ func (x *BucketPage) String() string {
 func (*BucketPage) ProtoMessage() {}
 
 func (x *BucketPage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[55]
+	mi := &file_object_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5063,7 +5142,7 @@ func (x *BucketPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketPage.ProtoReflect.Descriptor instead.
 func (*BucketPage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{55}
+	return file_object_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *BucketPage) GetBuckets() []*BucketInfo {
@@ -5090,7 +5169,7 @@ type ListUsage struct {
 
 func (x *ListUsage) Reset() {
 	*x = ListUsage{}
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5102,7 +5181,7 @@ func (x *ListUsage) String() string {
 func (*ListUsage) ProtoMessage() {}
 
 func (x *ListUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[56]
+	mi := &file_object_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5115,7 +5194,7 @@ func (x *ListUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListUsage.ProtoReflect.Descriptor instead.
 func (*ListUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{56}
+	return file_object_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ListUsage) GetStartAfter() string {
@@ -5140,7 +5219,7 @@ type UsagePage struct {
 
 func (x *UsagePage) Reset() {
 	*x = UsagePage{}
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5152,7 +5231,7 @@ func (x *UsagePage) String() string {
 func (*UsagePage) ProtoMessage() {}
 
 func (x *UsagePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[57]
+	mi := &file_object_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5165,7 +5244,7 @@ func (x *UsagePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsagePage.ProtoReflect.Descriptor instead.
 func (*UsagePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{57}
+	return file_object_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *UsagePage) GetBuckets() []*BucketUsage {
@@ -5207,7 +5286,7 @@ type BucketUsage struct {
 
 func (x *BucketUsage) Reset() {
 	*x = BucketUsage{}
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5219,7 +5298,7 @@ func (x *BucketUsage) String() string {
 func (*BucketUsage) ProtoMessage() {}
 
 func (x *BucketUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[58]
+	mi := &file_object_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5232,7 +5311,7 @@ func (x *BucketUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUsage.ProtoReflect.Descriptor instead.
 func (*BucketUsage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{58}
+	return file_object_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *BucketUsage) GetName() string {
@@ -5274,7 +5353,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5286,7 +5365,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[59]
+	mi := &file_object_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5299,7 +5378,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{59}
+	return file_object_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *Usage) GetObjects() uint64 {
@@ -5357,7 +5436,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5369,7 +5448,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[60]
+	mi := &file_object_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5382,7 +5461,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{60}
+	return file_object_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *Quota) GetSpaceBytes() uint64 {
@@ -5434,7 +5513,7 @@ type ConfigureBucket struct {
 
 func (x *ConfigureBucket) Reset() {
 	*x = ConfigureBucket{}
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5446,7 +5525,7 @@ func (x *ConfigureBucket) String() string {
 func (*ConfigureBucket) ProtoMessage() {}
 
 func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[61]
+	mi := &file_object_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5459,7 +5538,7 @@ func (x *ConfigureBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{61}
+	return file_object_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ConfigureBucket) GetBucket() string {
@@ -5639,7 +5718,7 @@ type UrlCursor struct {
 
 func (x *UrlCursor) Reset() {
 	*x = UrlCursor{}
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5651,7 +5730,7 @@ func (x *UrlCursor) String() string {
 func (*UrlCursor) ProtoMessage() {}
 
 func (x *UrlCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[62]
+	mi := &file_object_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5664,7 +5743,7 @@ func (x *UrlCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UrlCursor.ProtoReflect.Descriptor instead.
 func (*UrlCursor) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{62}
+	return file_object_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *UrlCursor) GetOrigin() uint64 {
@@ -5703,7 +5782,7 @@ type BucketStanding struct {
 
 func (x *BucketStanding) Reset() {
 	*x = BucketStanding{}
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5715,7 +5794,7 @@ func (x *BucketStanding) String() string {
 func (*BucketStanding) ProtoMessage() {}
 
 func (x *BucketStanding) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[63]
+	mi := &file_object_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5728,7 +5807,7 @@ func (x *BucketStanding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketStanding.ProtoReflect.Descriptor instead.
 func (*BucketStanding) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{63}
+	return file_object_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *BucketStanding) GetLineage() []byte {
@@ -5796,7 +5875,7 @@ type MirrorPlaces struct {
 
 func (x *MirrorPlaces) Reset() {
 	*x = MirrorPlaces{}
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5808,7 +5887,7 @@ func (x *MirrorPlaces) String() string {
 func (*MirrorPlaces) ProtoMessage() {}
 
 func (x *MirrorPlaces) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[64]
+	mi := &file_object_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5821,7 +5900,7 @@ func (x *MirrorPlaces) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPlaces.ProtoReflect.Descriptor instead.
 func (*MirrorPlaces) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{64}
+	return file_object_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *MirrorPlaces) GetBucket() string {
@@ -5863,7 +5942,7 @@ type MirrorPlace struct {
 
 func (x *MirrorPlace) Reset() {
 	*x = MirrorPlace{}
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5875,7 +5954,7 @@ func (x *MirrorPlace) String() string {
 func (*MirrorPlace) ProtoMessage() {}
 
 func (x *MirrorPlace) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[65]
+	mi := &file_object_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5888,7 +5967,7 @@ func (x *MirrorPlace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MirrorPlace.ProtoReflect.Descriptor instead.
 func (*MirrorPlace) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{65}
+	return file_object_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *MirrorPlace) GetRoute() string {
@@ -5916,7 +5995,7 @@ type PlacePage struct {
 
 func (x *PlacePage) Reset() {
 	*x = PlacePage{}
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5928,7 +6007,7 @@ func (x *PlacePage) String() string {
 func (*PlacePage) ProtoMessage() {}
 
 func (x *PlacePage) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[66]
+	mi := &file_object_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5941,7 +6020,7 @@ func (x *PlacePage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacePage.ProtoReflect.Descriptor instead.
 func (*PlacePage) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{66}
+	return file_object_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *PlacePage) GetPlaces() []*MirrorPlace {
@@ -5995,7 +6074,7 @@ type BucketSettings struct {
 
 func (x *BucketSettings) Reset() {
 	*x = BucketSettings{}
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6007,7 +6086,7 @@ func (x *BucketSettings) String() string {
 func (*BucketSettings) ProtoMessage() {}
 
 func (x *BucketSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[67]
+	mi := &file_object_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6020,7 +6099,7 @@ func (x *BucketSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSettings.ProtoReflect.Descriptor instead.
 func (*BucketSettings) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{67}
+	return file_object_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *BucketSettings) GetRevision() uint64 {
@@ -6145,7 +6224,7 @@ type Versioning struct {
 
 func (x *Versioning) Reset() {
 	*x = Versioning{}
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6157,7 +6236,7 @@ func (x *Versioning) String() string {
 func (*Versioning) ProtoMessage() {}
 
 func (x *Versioning) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[68]
+	mi := &file_object_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6170,7 +6249,7 @@ func (x *Versioning) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Versioning.ProtoReflect.Descriptor instead.
 func (*Versioning) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{68}
+	return file_object_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *Versioning) GetKeepMs() uint64 {
@@ -6215,7 +6294,7 @@ type LogTo struct {
 
 func (x *LogTo) Reset() {
 	*x = LogTo{}
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6227,7 +6306,7 @@ func (x *LogTo) String() string {
 func (*LogTo) ProtoMessage() {}
 
 func (x *LogTo) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[69]
+	mi := &file_object_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6240,7 +6319,7 @@ func (x *LogTo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTo.ProtoReflect.Descriptor instead.
 func (*LogTo) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{69}
+	return file_object_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *LogTo) GetBucket() string {
@@ -6278,7 +6357,7 @@ type Via struct {
 
 func (x *Via) Reset() {
 	*x = Via{}
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6290,7 +6369,7 @@ func (x *Via) String() string {
 func (*Via) ProtoMessage() {}
 
 func (x *Via) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[70]
+	mi := &file_object_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6303,7 +6382,7 @@ func (x *Via) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Via.ProtoReflect.Descriptor instead.
 func (*Via) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{70}
+	return file_object_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *Via) GetAddress() string {
@@ -6342,7 +6421,7 @@ type ReportRefusal struct {
 
 func (x *ReportRefusal) Reset() {
 	*x = ReportRefusal{}
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6354,7 +6433,7 @@ func (x *ReportRefusal) String() string {
 func (*ReportRefusal) ProtoMessage() {}
 
 func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[71]
+	mi := &file_object_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6367,7 +6446,7 @@ func (x *ReportRefusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRefusal.ProtoReflect.Descriptor instead.
 func (*ReportRefusal) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{71}
+	return file_object_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ReportRefusal) GetBucket() string {
@@ -6410,7 +6489,7 @@ type RevokedUrl struct {
 
 func (x *RevokedUrl) Reset() {
 	*x = RevokedUrl{}
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6422,7 +6501,7 @@ func (x *RevokedUrl) String() string {
 func (*RevokedUrl) ProtoMessage() {}
 
 func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[72]
+	mi := &file_object_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6435,7 +6514,7 @@ func (x *RevokedUrl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedUrl.ProtoReflect.Descriptor instead.
 func (*RevokedUrl) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{72}
+	return file_object_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *RevokedUrl) GetId() uint64 {
@@ -6473,7 +6552,7 @@ type LifecycleRule struct {
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6485,7 +6564,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[73]
+	mi := &file_object_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6498,7 +6577,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{73}
+	return file_object_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -6559,7 +6638,7 @@ type AdminStatus struct {
 
 func (x *AdminStatus) Reset() {
 	*x = AdminStatus{}
-	mi := &file_object_proto_msgTypes[74]
+	mi := &file_object_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6571,7 +6650,7 @@ func (x *AdminStatus) String() string {
 func (*AdminStatus) ProtoMessage() {}
 
 func (x *AdminStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[74]
+	mi := &file_object_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6584,7 +6663,7 @@ func (x *AdminStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminStatus.ProtoReflect.Descriptor instead.
 func (*AdminStatus) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{74}
+	return file_object_proto_rawDescGZIP(), []int{75}
 }
 
 // Asks what this gateway's streams hold, and what they wait for. The server's body is JSON.
@@ -6598,7 +6677,7 @@ type AdminView struct {
 
 func (x *AdminView) Reset() {
 	*x = AdminView{}
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6610,7 +6689,7 @@ func (x *AdminView) String() string {
 func (*AdminView) ProtoMessage() {}
 
 func (x *AdminView) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[75]
+	mi := &file_object_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6623,7 +6702,7 @@ func (x *AdminView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminView.ProtoReflect.Descriptor instead.
 func (*AdminView) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{75}
+	return file_object_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *AdminView) GetText() string {
@@ -6646,7 +6725,7 @@ type AdminApply struct {
 
 func (x *AdminApply) Reset() {
 	*x = AdminApply{}
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6658,7 +6737,7 @@ func (x *AdminApply) String() string {
 func (*AdminApply) ProtoMessage() {}
 
 func (x *AdminApply) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[76]
+	mi := &file_object_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6671,7 +6750,7 @@ func (x *AdminApply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminApply.ProtoReflect.Descriptor instead.
 func (*AdminApply) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{76}
+	return file_object_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *AdminApply) GetClusterId() string {
@@ -6701,7 +6780,7 @@ type AdminPolicy struct {
 
 func (x *AdminPolicy) Reset() {
 	*x = AdminPolicy{}
-	mi := &file_object_proto_msgTypes[77]
+	mi := &file_object_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6713,7 +6792,7 @@ func (x *AdminPolicy) String() string {
 func (*AdminPolicy) ProtoMessage() {}
 
 func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[77]
+	mi := &file_object_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6726,7 +6805,7 @@ func (x *AdminPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminPolicy.ProtoReflect.Descriptor instead.
 func (*AdminPolicy) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{77}
+	return file_object_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *AdminPolicy) GetChange() []byte {
@@ -6754,7 +6833,7 @@ type Past_Run struct {
 
 func (x *Past_Run) Reset() {
 	*x = Past_Run{}
-	mi := &file_object_proto_msgTypes[79]
+	mi := &file_object_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6766,7 +6845,7 @@ func (x *Past_Run) String() string {
 func (*Past_Run) ProtoMessage() {}
 
 func (x *Past_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[79]
+	mi := &file_object_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6807,7 +6886,7 @@ type Past_Absence struct {
 
 func (x *Past_Absence) Reset() {
 	*x = Past_Absence{}
-	mi := &file_object_proto_msgTypes[80]
+	mi := &file_object_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6819,7 +6898,7 @@ func (x *Past_Absence) String() string {
 func (*Past_Absence) ProtoMessage() {}
 
 func (x *Past_Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[80]
+	mi := &file_object_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6860,7 +6939,7 @@ type Range_Bounded struct {
 
 func (x *Range_Bounded) Reset() {
 	*x = Range_Bounded{}
-	mi := &file_object_proto_msgTypes[81]
+	mi := &file_object_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6872,7 +6951,7 @@ func (x *Range_Bounded) String() string {
 func (*Range_Bounded) ProtoMessage() {}
 
 func (x *Range_Bounded) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[81]
+	mi := &file_object_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6913,7 +6992,7 @@ type ListPage_Entry struct {
 
 func (x *ListPage_Entry) Reset() {
 	*x = ListPage_Entry{}
-	mi := &file_object_proto_msgTypes[82]
+	mi := &file_object_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6925,7 +7004,7 @@ func (x *ListPage_Entry) String() string {
 func (*ListPage_Entry) ProtoMessage() {}
 
 func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[82]
+	mi := &file_object_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6938,7 +7017,7 @@ func (x *ListPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPage_Entry.ProtoReflect.Descriptor instead.
 func (*ListPage_Entry) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{35, 0}
+	return file_object_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *ListPage_Entry) GetName() string {
@@ -6968,7 +7047,7 @@ type ConfigureBucket_Document struct {
 
 func (x *ConfigureBucket_Document) Reset() {
 	*x = ConfigureBucket_Document{}
-	mi := &file_object_proto_msgTypes[84]
+	mi := &file_object_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6980,7 +7059,7 @@ func (x *ConfigureBucket_Document) String() string {
 func (*ConfigureBucket_Document) ProtoMessage() {}
 
 func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[84]
+	mi := &file_object_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6993,7 +7072,7 @@ func (x *ConfigureBucket_Document) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Document.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Document) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{61, 0}
+	return file_object_proto_rawDescGZIP(), []int{62, 0}
 }
 
 func (x *ConfigureBucket_Document) GetName() string {
@@ -7027,7 +7106,7 @@ type ConfigureBucket_Lifecycle struct {
 
 func (x *ConfigureBucket_Lifecycle) Reset() {
 	*x = ConfigureBucket_Lifecycle{}
-	mi := &file_object_proto_msgTypes[85]
+	mi := &file_object_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -7039,7 +7118,7 @@ func (x *ConfigureBucket_Lifecycle) String() string {
 func (*ConfigureBucket_Lifecycle) ProtoMessage() {}
 
 func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
-	mi := &file_object_proto_msgTypes[85]
+	mi := &file_object_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -7052,7 +7131,7 @@ func (x *ConfigureBucket_Lifecycle) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureBucket_Lifecycle.ProtoReflect.Descriptor instead.
 func (*ConfigureBucket_Lifecycle) Descriptor() ([]byte, []int) {
-	return file_object_proto_rawDescGZIP(), []int{61, 1}
+	return file_object_proto_rawDescGZIP(), []int{62, 1}
 }
 
 func (x *ConfigureBucket_Lifecycle) GetRules() []*LifecycleRule {
@@ -7100,7 +7179,7 @@ const file_object_proto_rawDesc = "" +
 	"\twent_back\x18\x14 \x01(\bR\bwentBack\x12\x16\n" +
 	"\x06locked\x18\x1e \x01(\bR\x06lockedB\r\n" +
 	"\v_generationB\x13\n" +
-	"\x11_since_refusal_ms\"\xb0\x0e\n" +
+	"\x11_since_refusal_ms\"\xe0\x0e\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12 \n" +
 	"\ftime_left_ms\x18\x0f \x01(\rR\n" +
@@ -7138,8 +7217,9 @@ const file_object_proto_rawDesc = "" +
 	"\x10configure_bucket\x18F \x01(\v2 .keelhaul.object.ConfigureBucketH\x00R\x0fconfigureBucket\x12G\n" +
 	"\x0ereport_refusal\x18[ \x01(\v2\x1e.keelhaul.object.ReportRefusalH\x00R\rreportRefusal\x12.\n" +
 	"\x05probe\x18P \x01(\v2\x16.keelhaul.object.ProbeH\x00R\x05probe\x12D\n" +
-	"\rmirror_places\x18Q \x01(\v2\x1d.keelhaul.object.MirrorPlacesH\x00R\fmirrorPlacesB\v\n" +
-	"\toperation\"\xd8\x01\n" +
+	"\rmirror_places\x18Q \x01(\v2\x1d.keelhaul.object.MirrorPlacesH\x00R\fmirrorPlaces\x12.\n" +
+	"\x05trial\x18U \x01(\v2\x16.keelhaul.object.TrialH\x00R\x05trialB\v\n" +
+	"\toperation\"\xf3\x01\n" +
 	"\x0eIdempotencyKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1b\n" +
 	"\tissued_ms\x18\x02 \x01(\x04R\bissuedMs\x12#\n" +
@@ -7148,7 +7228,8 @@ const file_object_proto_rawDesc = "" +
 	"generation\x88\x01\x01\x12\x1b\n" +
 	"\x06origin\x18\x04 \x01(\x04H\x01R\x06origin\x88\x01\x01\x12\x18\n" +
 	"\apassing\x18\x05 \x01(\bR\apassing\x12#\n" +
-	"\rkeeps_refusal\x18\x06 \x01(\bR\fkeepsRefusalB\r\n" +
+	"\rkeeps_refusal\x18\x06 \x01(\bR\fkeepsRefusal\x12\x19\n" +
+	"\bmay_bind\x18\a \x01(\bR\amayBindB\r\n" +
 	"\v_generationB\t\n" +
 	"\a_origin\"\xc3\x01\n" +
 	"\tCondition\x12\x18\n" +
@@ -7299,7 +7380,10 @@ const file_object_proto_rawDesc = "" +
 	"\fabsent_since\x18\x02 \x01(\x04R\vabsentSince\x12\x1b\n" +
 	"\traised_by\x18\x03 \x01(\x04R\braisedBy\x121\n" +
 	"\x05saved\x18\x04 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x05saved\x12\x14\n" +
-	"\x05shard\x18\t \x01(\rR\x05shard\"\xc2\x01\n" +
+	"\x05shard\x18\t \x01(\rR\x05shard\"3\n" +
+	"\x05Trial\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xc2\x01\n" +
 	"\x06Delete\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
@@ -7694,7 +7778,7 @@ func file_object_proto_rawDescGZIP() []byte {
 }
 
 var file_object_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 87)
+var file_object_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
 var file_object_proto_goTypes = []any{
 	(ChangeKind)(0),                   // 0: keelhaul.object.ChangeKind
 	(*Hello)(nil),                     // 1: keelhaul.object.Hello
@@ -7722,195 +7806,197 @@ var file_object_proto_goTypes = []any{
 	(*Head)(nil),                      // 23: keelhaul.object.Head
 	(*Probe)(nil),                     // 24: keelhaul.object.Probe
 	(*Probed)(nil),                    // 25: keelhaul.object.Probed
-	(*Delete)(nil),                    // 26: keelhaul.object.Delete
-	(*Deleted)(nil),                   // 27: keelhaul.object.Deleted
-	(*Set)(nil),                       // 28: keelhaul.object.Set
-	(*Edit)(nil),                      // 29: keelhaul.object.Edit
-	(*RemoveVersion)(nil),             // 30: keelhaul.object.RemoveVersion
-	(*VersionRemoved)(nil),            // 31: keelhaul.object.VersionRemoved
-	(*ListVersions)(nil),              // 32: keelhaul.object.ListVersions
-	(*VersionEntry)(nil),              // 33: keelhaul.object.VersionEntry
-	(*VersionPage)(nil),               // 34: keelhaul.object.VersionPage
-	(*List)(nil),                      // 35: keelhaul.object.List
-	(*ListPage)(nil),                  // 36: keelhaul.object.ListPage
-	(*Watch)(nil),                     // 37: keelhaul.object.Watch
-	(*Change)(nil),                    // 38: keelhaul.object.Change
-	(*ChangePage)(nil),                // 39: keelhaul.object.ChangePage
-	(*Copy)(nil),                      // 40: keelhaul.object.Copy
-	(*CreateMultipart)(nil),           // 41: keelhaul.object.CreateMultipart
-	(*MultipartCreated)(nil),          // 42: keelhaul.object.MultipartCreated
-	(*PartId)(nil),                    // 43: keelhaul.object.PartId
-	(*CompleteMultipart)(nil),         // 44: keelhaul.object.CompleteMultipart
-	(*AbortMultipart)(nil),            // 45: keelhaul.object.AbortMultipart
-	(*ListParts)(nil),                 // 46: keelhaul.object.ListParts
-	(*PartInfo)(nil),                  // 47: keelhaul.object.PartInfo
-	(*PartPage)(nil),                  // 48: keelhaul.object.PartPage
-	(*MultipartInfo)(nil),             // 49: keelhaul.object.MultipartInfo
-	(*ListMultiparts)(nil),            // 50: keelhaul.object.ListMultiparts
-	(*MultipartPage)(nil),             // 51: keelhaul.object.MultipartPage
-	(*CreateBucket)(nil),              // 52: keelhaul.object.CreateBucket
-	(*DeleteBucket)(nil),              // 53: keelhaul.object.DeleteBucket
-	(*ListBuckets)(nil),               // 54: keelhaul.object.ListBuckets
-	(*BucketInfo)(nil),                // 55: keelhaul.object.BucketInfo
-	(*BucketPage)(nil),                // 56: keelhaul.object.BucketPage
-	(*ListUsage)(nil),                 // 57: keelhaul.object.ListUsage
-	(*UsagePage)(nil),                 // 58: keelhaul.object.UsagePage
-	(*BucketUsage)(nil),               // 59: keelhaul.object.BucketUsage
-	(*Usage)(nil),                     // 60: keelhaul.object.Usage
-	(*Quota)(nil),                     // 61: keelhaul.object.Quota
-	(*ConfigureBucket)(nil),           // 62: keelhaul.object.ConfigureBucket
-	(*UrlCursor)(nil),                 // 63: keelhaul.object.UrlCursor
-	(*BucketStanding)(nil),            // 64: keelhaul.object.BucketStanding
-	(*MirrorPlaces)(nil),              // 65: keelhaul.object.MirrorPlaces
-	(*MirrorPlace)(nil),               // 66: keelhaul.object.MirrorPlace
-	(*PlacePage)(nil),                 // 67: keelhaul.object.PlacePage
-	(*BucketSettings)(nil),            // 68: keelhaul.object.BucketSettings
-	(*Versioning)(nil),                // 69: keelhaul.object.Versioning
-	(*LogTo)(nil),                     // 70: keelhaul.object.LogTo
-	(*Via)(nil),                       // 71: keelhaul.object.Via
-	(*ReportRefusal)(nil),             // 72: keelhaul.object.ReportRefusal
-	(*RevokedUrl)(nil),                // 73: keelhaul.object.RevokedUrl
-	(*LifecycleRule)(nil),             // 74: keelhaul.object.LifecycleRule
-	(*AdminStatus)(nil),               // 75: keelhaul.object.AdminStatus
-	(*AdminView)(nil),                 // 76: keelhaul.object.AdminView
-	(*AdminApply)(nil),                // 77: keelhaul.object.AdminApply
-	(*AdminPolicy)(nil),               // 78: keelhaul.object.AdminPolicy
-	nil,                               // 79: keelhaul.object.Metadata.AttributesEntry
-	(*Past_Run)(nil),                  // 80: keelhaul.object.Past.Run
-	(*Past_Absence)(nil),              // 81: keelhaul.object.Past.Absence
-	(*Range_Bounded)(nil),             // 82: keelhaul.object.Range.Bounded
-	(*ListPage_Entry)(nil),            // 83: keelhaul.object.ListPage.Entry
-	nil,                               // 84: keelhaul.object.CreateBucket.DocumentsEntry
-	(*ConfigureBucket_Document)(nil),  // 85: keelhaul.object.ConfigureBucket.Document
-	(*ConfigureBucket_Lifecycle)(nil), // 86: keelhaul.object.ConfigureBucket.Lifecycle
-	nil,                               // 87: keelhaul.object.BucketSettings.DocumentsEntry
+	(*Trial)(nil),                     // 26: keelhaul.object.Trial
+	(*Delete)(nil),                    // 27: keelhaul.object.Delete
+	(*Deleted)(nil),                   // 28: keelhaul.object.Deleted
+	(*Set)(nil),                       // 29: keelhaul.object.Set
+	(*Edit)(nil),                      // 30: keelhaul.object.Edit
+	(*RemoveVersion)(nil),             // 31: keelhaul.object.RemoveVersion
+	(*VersionRemoved)(nil),            // 32: keelhaul.object.VersionRemoved
+	(*ListVersions)(nil),              // 33: keelhaul.object.ListVersions
+	(*VersionEntry)(nil),              // 34: keelhaul.object.VersionEntry
+	(*VersionPage)(nil),               // 35: keelhaul.object.VersionPage
+	(*List)(nil),                      // 36: keelhaul.object.List
+	(*ListPage)(nil),                  // 37: keelhaul.object.ListPage
+	(*Watch)(nil),                     // 38: keelhaul.object.Watch
+	(*Change)(nil),                    // 39: keelhaul.object.Change
+	(*ChangePage)(nil),                // 40: keelhaul.object.ChangePage
+	(*Copy)(nil),                      // 41: keelhaul.object.Copy
+	(*CreateMultipart)(nil),           // 42: keelhaul.object.CreateMultipart
+	(*MultipartCreated)(nil),          // 43: keelhaul.object.MultipartCreated
+	(*PartId)(nil),                    // 44: keelhaul.object.PartId
+	(*CompleteMultipart)(nil),         // 45: keelhaul.object.CompleteMultipart
+	(*AbortMultipart)(nil),            // 46: keelhaul.object.AbortMultipart
+	(*ListParts)(nil),                 // 47: keelhaul.object.ListParts
+	(*PartInfo)(nil),                  // 48: keelhaul.object.PartInfo
+	(*PartPage)(nil),                  // 49: keelhaul.object.PartPage
+	(*MultipartInfo)(nil),             // 50: keelhaul.object.MultipartInfo
+	(*ListMultiparts)(nil),            // 51: keelhaul.object.ListMultiparts
+	(*MultipartPage)(nil),             // 52: keelhaul.object.MultipartPage
+	(*CreateBucket)(nil),              // 53: keelhaul.object.CreateBucket
+	(*DeleteBucket)(nil),              // 54: keelhaul.object.DeleteBucket
+	(*ListBuckets)(nil),               // 55: keelhaul.object.ListBuckets
+	(*BucketInfo)(nil),                // 56: keelhaul.object.BucketInfo
+	(*BucketPage)(nil),                // 57: keelhaul.object.BucketPage
+	(*ListUsage)(nil),                 // 58: keelhaul.object.ListUsage
+	(*UsagePage)(nil),                 // 59: keelhaul.object.UsagePage
+	(*BucketUsage)(nil),               // 60: keelhaul.object.BucketUsage
+	(*Usage)(nil),                     // 61: keelhaul.object.Usage
+	(*Quota)(nil),                     // 62: keelhaul.object.Quota
+	(*ConfigureBucket)(nil),           // 63: keelhaul.object.ConfigureBucket
+	(*UrlCursor)(nil),                 // 64: keelhaul.object.UrlCursor
+	(*BucketStanding)(nil),            // 65: keelhaul.object.BucketStanding
+	(*MirrorPlaces)(nil),              // 66: keelhaul.object.MirrorPlaces
+	(*MirrorPlace)(nil),               // 67: keelhaul.object.MirrorPlace
+	(*PlacePage)(nil),                 // 68: keelhaul.object.PlacePage
+	(*BucketSettings)(nil),            // 69: keelhaul.object.BucketSettings
+	(*Versioning)(nil),                // 70: keelhaul.object.Versioning
+	(*LogTo)(nil),                     // 71: keelhaul.object.LogTo
+	(*Via)(nil),                       // 72: keelhaul.object.Via
+	(*ReportRefusal)(nil),             // 73: keelhaul.object.ReportRefusal
+	(*RevokedUrl)(nil),                // 74: keelhaul.object.RevokedUrl
+	(*LifecycleRule)(nil),             // 75: keelhaul.object.LifecycleRule
+	(*AdminStatus)(nil),               // 76: keelhaul.object.AdminStatus
+	(*AdminView)(nil),                 // 77: keelhaul.object.AdminView
+	(*AdminApply)(nil),                // 78: keelhaul.object.AdminApply
+	(*AdminPolicy)(nil),               // 79: keelhaul.object.AdminPolicy
+	nil,                               // 80: keelhaul.object.Metadata.AttributesEntry
+	(*Past_Run)(nil),                  // 81: keelhaul.object.Past.Run
+	(*Past_Absence)(nil),              // 82: keelhaul.object.Past.Absence
+	(*Range_Bounded)(nil),             // 83: keelhaul.object.Range.Bounded
+	(*ListPage_Entry)(nil),            // 84: keelhaul.object.ListPage.Entry
+	nil,                               // 85: keelhaul.object.CreateBucket.DocumentsEntry
+	(*ConfigureBucket_Document)(nil),  // 86: keelhaul.object.ConfigureBucket.Document
+	(*ConfigureBucket_Lifecycle)(nil), // 87: keelhaul.object.ConfigureBucket.Lifecycle
+	nil,                               // 88: keelhaul.object.BucketSettings.DocumentsEntry
 }
 var file_object_proto_depIdxs = []int32{
-	71,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
+	72,  // 0: keelhaul.object.Request.via:type_name -> keelhaul.object.Via
 	12,  // 1: keelhaul.object.Request.put:type_name -> keelhaul.object.Put
 	19,  // 2: keelhaul.object.Request.get:type_name -> keelhaul.object.Get
 	23,  // 3: keelhaul.object.Request.head:type_name -> keelhaul.object.Head
-	26,  // 4: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
-	35,  // 5: keelhaul.object.Request.list:type_name -> keelhaul.object.List
-	40,  // 6: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
-	52,  // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
-	53,  // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
-	54,  // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
-	75,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
-	37,  // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
-	28,  // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
-	30,  // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
-	32,  // 14: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
+	27,  // 4: keelhaul.object.Request.delete:type_name -> keelhaul.object.Delete
+	36,  // 5: keelhaul.object.Request.list:type_name -> keelhaul.object.List
+	41,  // 6: keelhaul.object.Request.copy:type_name -> keelhaul.object.Copy
+	53,  // 7: keelhaul.object.Request.create_bucket:type_name -> keelhaul.object.CreateBucket
+	54,  // 8: keelhaul.object.Request.delete_bucket:type_name -> keelhaul.object.DeleteBucket
+	55,  // 9: keelhaul.object.Request.list_buckets:type_name -> keelhaul.object.ListBuckets
+	76,  // 10: keelhaul.object.Request.admin_status:type_name -> keelhaul.object.AdminStatus
+	38,  // 11: keelhaul.object.Request.watch:type_name -> keelhaul.object.Watch
+	29,  // 12: keelhaul.object.Request.set:type_name -> keelhaul.object.Set
+	31,  // 13: keelhaul.object.Request.remove_version:type_name -> keelhaul.object.RemoveVersion
+	33,  // 14: keelhaul.object.Request.list_versions:type_name -> keelhaul.object.ListVersions
 	21,  // 15: keelhaul.object.Request.follow:type_name -> keelhaul.object.Follow
-	41,  // 16: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
-	44,  // 17: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
-	45,  // 18: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
-	46,  // 19: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
-	50,  // 20: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
-	77,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
-	76,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
-	78,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
-	57,  // 24: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
-	62,  // 25: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
-	72,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
+	42,  // 16: keelhaul.object.Request.create_multipart:type_name -> keelhaul.object.CreateMultipart
+	45,  // 17: keelhaul.object.Request.complete_multipart:type_name -> keelhaul.object.CompleteMultipart
+	46,  // 18: keelhaul.object.Request.abort_multipart:type_name -> keelhaul.object.AbortMultipart
+	47,  // 19: keelhaul.object.Request.list_parts:type_name -> keelhaul.object.ListParts
+	51,  // 20: keelhaul.object.Request.list_multiparts:type_name -> keelhaul.object.ListMultiparts
+	78,  // 21: keelhaul.object.Request.admin_apply:type_name -> keelhaul.object.AdminApply
+	77,  // 22: keelhaul.object.Request.admin_view:type_name -> keelhaul.object.AdminView
+	79,  // 23: keelhaul.object.Request.admin_policy:type_name -> keelhaul.object.AdminPolicy
+	58,  // 24: keelhaul.object.Request.list_usage:type_name -> keelhaul.object.ListUsage
+	63,  // 25: keelhaul.object.Request.configure_bucket:type_name -> keelhaul.object.ConfigureBucket
+	73,  // 26: keelhaul.object.Request.report_refusal:type_name -> keelhaul.object.ReportRefusal
 	24,  // 27: keelhaul.object.Request.probe:type_name -> keelhaul.object.Probe
-	65,  // 28: keelhaul.object.Request.mirror_places:type_name -> keelhaul.object.MirrorPlaces
-	79,  // 29: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
-	7,   // 30: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
-	8,   // 31: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
-	10,  // 32: keelhaul.object.ObjectInfo.past:type_name -> keelhaul.object.Past
-	80,  // 33: keelhaul.object.Past.numbers:type_name -> keelhaul.object.Past.Run
-	81,  // 34: keelhaul.object.Past.absences:type_name -> keelhaul.object.Past.Absence
-	5,   // 35: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 36: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
-	7,   // 37: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
-	43,  // 38: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
-	11,  // 39: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
-	14,  // 40: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
-	8,   // 41: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
-	82,  // 42: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
-	18,  // 43: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
-	6,   // 44: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
-	9,   // 45: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
-	7,   // 46: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
-	9,   // 47: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
-	6,   // 48: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
-	5,   // 49: keelhaul.object.Probe.key:type_name -> keelhaul.object.IdempotencyKey
-	9,   // 50: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
-	9,   // 51: keelhaul.object.Probed.saved:type_name -> keelhaul.object.ObjectInfo
-	5,   // 52: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 53: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
-	9,   // 54: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
-	5,   // 55: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 56: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
-	29,  // 57: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
-	11,  // 58: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
-	7,   // 59: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
-	7,   // 60: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
-	8,   // 61: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
-	5,   // 62: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
-	35,  // 63: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
-	9,   // 64: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
-	33,  // 65: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
-	83,  // 66: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
-	0,   // 67: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
-	38,  // 68: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
-	5,   // 69: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 70: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
-	7,   // 71: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
-	6,   // 72: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
-	8,   // 73: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
-	11,  // 74: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
-	5,   // 75: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	7,   // 76: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
-	8,   // 77: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
-	6,   // 78: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
-	11,  // 79: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 80: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	6,   // 81: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
-	7,   // 82: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
-	14,  // 83: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
-	8,   // 84: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
-	11,  // 85: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
-	5,   // 86: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
-	8,   // 87: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
-	49,  // 88: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
-	47,  // 89: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
-	8,   // 90: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
-	49,  // 91: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
-	49,  // 92: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
-	5,   // 93: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	84,  // 94: keelhaul.object.CreateBucket.documents:type_name -> keelhaul.object.CreateBucket.DocumentsEntry
-	5,   // 95: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
-	55,  // 96: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
-	59,  // 97: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
-	61,  // 98: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
-	60,  // 99: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
-	61,  // 100: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
-	85,  // 101: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
-	73,  // 102: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
-	86,  // 103: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
-	69,  // 104: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
-	70,  // 105: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
-	62,  // 106: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
-	63,  // 107: keelhaul.object.ConfigureBucket.urls_after:type_name -> keelhaul.object.UrlCursor
-	66,  // 108: keelhaul.object.MirrorPlaces.save:type_name -> keelhaul.object.MirrorPlace
-	66,  // 109: keelhaul.object.PlacePage.places:type_name -> keelhaul.object.MirrorPlace
-	87,  // 110: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
-	73,  // 111: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
-	63,  // 112: keelhaul.object.BucketSettings.urls_next:type_name -> keelhaul.object.UrlCursor
-	74,  // 113: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
-	69,  // 114: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
-	69,  // 115: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
-	70,  // 116: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
-	70,  // 117: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
-	9,   // 118: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
-	74,  // 119: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
-	120, // [120:120] is the sub-list for method output_type
-	120, // [120:120] is the sub-list for method input_type
-	120, // [120:120] is the sub-list for extension type_name
-	120, // [120:120] is the sub-list for extension extendee
-	0,   // [0:120] is the sub-list for field type_name
+	66,  // 28: keelhaul.object.Request.mirror_places:type_name -> keelhaul.object.MirrorPlaces
+	26,  // 29: keelhaul.object.Request.trial:type_name -> keelhaul.object.Trial
+	80,  // 30: keelhaul.object.Metadata.attributes:type_name -> keelhaul.object.Metadata.AttributesEntry
+	7,   // 31: keelhaul.object.ObjectInfo.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 32: keelhaul.object.ObjectInfo.tag:type_name -> keelhaul.object.Tag
+	10,  // 33: keelhaul.object.ObjectInfo.past:type_name -> keelhaul.object.Past
+	81,  // 34: keelhaul.object.Past.numbers:type_name -> keelhaul.object.Past.Run
+	82,  // 35: keelhaul.object.Past.absences:type_name -> keelhaul.object.Past.Absence
+	5,   // 36: keelhaul.object.Put.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 37: keelhaul.object.Put.condition:type_name -> keelhaul.object.Condition
+	7,   // 38: keelhaul.object.Put.metadata:type_name -> keelhaul.object.Metadata
+	44,  // 39: keelhaul.object.Put.part:type_name -> keelhaul.object.PartId
+	11,  // 40: keelhaul.object.Put.retention:type_name -> keelhaul.object.Retention
+	14,  // 41: keelhaul.object.PutStart.saved:type_name -> keelhaul.object.Progress
+	8,   // 42: keelhaul.object.PutEnd.tag:type_name -> keelhaul.object.Tag
+	83,  // 43: keelhaul.object.Range.bounded:type_name -> keelhaul.object.Range.Bounded
+	18,  // 44: keelhaul.object.Get.range:type_name -> keelhaul.object.Range
+	6,   // 45: keelhaul.object.Get.condition:type_name -> keelhaul.object.Condition
+	9,   // 46: keelhaul.object.GetStart.object:type_name -> keelhaul.object.ObjectInfo
+	7,   // 47: keelhaul.object.FollowStart.metadata:type_name -> keelhaul.object.Metadata
+	9,   // 48: keelhaul.object.FollowStart.object:type_name -> keelhaul.object.ObjectInfo
+	6,   // 49: keelhaul.object.Head.condition:type_name -> keelhaul.object.Condition
+	5,   // 50: keelhaul.object.Probe.key:type_name -> keelhaul.object.IdempotencyKey
+	9,   // 51: keelhaul.object.Probed.object:type_name -> keelhaul.object.ObjectInfo
+	9,   // 52: keelhaul.object.Probed.saved:type_name -> keelhaul.object.ObjectInfo
+	5,   // 53: keelhaul.object.Delete.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 54: keelhaul.object.Delete.condition:type_name -> keelhaul.object.Condition
+	9,   // 55: keelhaul.object.Deleted.marker:type_name -> keelhaul.object.ObjectInfo
+	5,   // 56: keelhaul.object.Set.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 57: keelhaul.object.Set.condition:type_name -> keelhaul.object.Condition
+	30,  // 58: keelhaul.object.Set.edit:type_name -> keelhaul.object.Edit
+	11,  // 59: keelhaul.object.Set.retention:type_name -> keelhaul.object.Retention
+	7,   // 60: keelhaul.object.Edit.remove:type_name -> keelhaul.object.Metadata
+	7,   // 61: keelhaul.object.Edit.add:type_name -> keelhaul.object.Metadata
+	8,   // 62: keelhaul.object.Edit.tag:type_name -> keelhaul.object.Tag
+	5,   // 63: keelhaul.object.RemoveVersion.key:type_name -> keelhaul.object.IdempotencyKey
+	36,  // 64: keelhaul.object.ListVersions.list:type_name -> keelhaul.object.List
+	9,   // 65: keelhaul.object.VersionEntry.object:type_name -> keelhaul.object.ObjectInfo
+	34,  // 66: keelhaul.object.VersionPage.entries:type_name -> keelhaul.object.VersionEntry
+	84,  // 67: keelhaul.object.ListPage.entries:type_name -> keelhaul.object.ListPage.Entry
+	0,   // 68: keelhaul.object.Change.kind:type_name -> keelhaul.object.ChangeKind
+	39,  // 69: keelhaul.object.ChangePage.changes:type_name -> keelhaul.object.Change
+	5,   // 70: keelhaul.object.Copy.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 71: keelhaul.object.Copy.condition:type_name -> keelhaul.object.Condition
+	7,   // 72: keelhaul.object.Copy.metadata:type_name -> keelhaul.object.Metadata
+	6,   // 73: keelhaul.object.Copy.source_condition:type_name -> keelhaul.object.Condition
+	8,   // 74: keelhaul.object.Copy.tag:type_name -> keelhaul.object.Tag
+	11,  // 75: keelhaul.object.Copy.retention:type_name -> keelhaul.object.Retention
+	5,   // 76: keelhaul.object.CreateMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	7,   // 77: keelhaul.object.CreateMultipart.metadata:type_name -> keelhaul.object.Metadata
+	8,   // 78: keelhaul.object.CreateMultipart.tag:type_name -> keelhaul.object.Tag
+	6,   // 79: keelhaul.object.CreateMultipart.condition:type_name -> keelhaul.object.Condition
+	11,  // 80: keelhaul.object.CreateMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 81: keelhaul.object.CompleteMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	6,   // 82: keelhaul.object.CompleteMultipart.condition:type_name -> keelhaul.object.Condition
+	7,   // 83: keelhaul.object.CompleteMultipart.metadata:type_name -> keelhaul.object.Metadata
+	14,  // 84: keelhaul.object.CompleteMultipart.whole:type_name -> keelhaul.object.Progress
+	8,   // 85: keelhaul.object.CompleteMultipart.tag:type_name -> keelhaul.object.Tag
+	11,  // 86: keelhaul.object.CompleteMultipart.retention:type_name -> keelhaul.object.Retention
+	5,   // 87: keelhaul.object.AbortMultipart.key:type_name -> keelhaul.object.IdempotencyKey
+	8,   // 88: keelhaul.object.PartInfo.tag:type_name -> keelhaul.object.Tag
+	50,  // 89: keelhaul.object.PartPage.upload:type_name -> keelhaul.object.MultipartInfo
+	48,  // 90: keelhaul.object.PartPage.parts:type_name -> keelhaul.object.PartInfo
+	8,   // 91: keelhaul.object.MultipartInfo.tag:type_name -> keelhaul.object.Tag
+	50,  // 92: keelhaul.object.MultipartPage.uploads:type_name -> keelhaul.object.MultipartInfo
+	50,  // 93: keelhaul.object.MultipartPage.next:type_name -> keelhaul.object.MultipartInfo
+	5,   // 94: keelhaul.object.CreateBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	85,  // 95: keelhaul.object.CreateBucket.documents:type_name -> keelhaul.object.CreateBucket.DocumentsEntry
+	5,   // 96: keelhaul.object.DeleteBucket.key:type_name -> keelhaul.object.IdempotencyKey
+	56,  // 97: keelhaul.object.BucketPage.buckets:type_name -> keelhaul.object.BucketInfo
+	60,  // 98: keelhaul.object.UsagePage.buckets:type_name -> keelhaul.object.BucketUsage
+	62,  // 99: keelhaul.object.UsagePage.quota:type_name -> keelhaul.object.Quota
+	61,  // 100: keelhaul.object.BucketUsage.usage:type_name -> keelhaul.object.Usage
+	62,  // 101: keelhaul.object.BucketUsage.quota:type_name -> keelhaul.object.Quota
+	86,  // 102: keelhaul.object.ConfigureBucket.document:type_name -> keelhaul.object.ConfigureBucket.Document
+	74,  // 103: keelhaul.object.ConfigureBucket.revoke_url:type_name -> keelhaul.object.RevokedUrl
+	87,  // 104: keelhaul.object.ConfigureBucket.lifecycle:type_name -> keelhaul.object.ConfigureBucket.Lifecycle
+	70,  // 105: keelhaul.object.ConfigureBucket.versioning:type_name -> keelhaul.object.Versioning
+	71,  // 106: keelhaul.object.ConfigureBucket.log_to:type_name -> keelhaul.object.LogTo
+	63,  // 107: keelhaul.object.ConfigureBucket.together:type_name -> keelhaul.object.ConfigureBucket
+	64,  // 108: keelhaul.object.ConfigureBucket.urls_after:type_name -> keelhaul.object.UrlCursor
+	67,  // 109: keelhaul.object.MirrorPlaces.save:type_name -> keelhaul.object.MirrorPlace
+	67,  // 110: keelhaul.object.PlacePage.places:type_name -> keelhaul.object.MirrorPlace
+	88,  // 111: keelhaul.object.BucketSettings.documents:type_name -> keelhaul.object.BucketSettings.DocumentsEntry
+	74,  // 112: keelhaul.object.BucketSettings.revoked_urls:type_name -> keelhaul.object.RevokedUrl
+	64,  // 113: keelhaul.object.BucketSettings.urls_next:type_name -> keelhaul.object.UrlCursor
+	75,  // 114: keelhaul.object.BucketSettings.lifecycle:type_name -> keelhaul.object.LifecycleRule
+	70,  // 115: keelhaul.object.BucketSettings.versioning:type_name -> keelhaul.object.Versioning
+	70,  // 116: keelhaul.object.BucketSettings.pending_versioning:type_name -> keelhaul.object.Versioning
+	71,  // 117: keelhaul.object.BucketSettings.log_to:type_name -> keelhaul.object.LogTo
+	71,  // 118: keelhaul.object.BucketSettings.pending_log_to:type_name -> keelhaul.object.LogTo
+	9,   // 119: keelhaul.object.ListPage.Entry.object:type_name -> keelhaul.object.ObjectInfo
+	75,  // 120: keelhaul.object.ConfigureBucket.Lifecycle.rules:type_name -> keelhaul.object.LifecycleRule
+	121, // [121:121] is the sub-list for method output_type
+	121, // [121:121] is the sub-list for method input_type
+	121, // [121:121] is the sub-list for extension type_name
+	121, // [121:121] is the sub-list for extension extendee
+	0,   // [0:121] is the sub-list for field type_name
 }
 
 func init() { file_object_proto_init() }
@@ -7949,6 +8035,7 @@ func file_object_proto_init() {
 		(*Request_ReportRefusal)(nil),
 		(*Request_Probe)(nil),
 		(*Request_MirrorPlaces)(nil),
+		(*Request_Trial)(nil),
 	}
 	file_object_proto_msgTypes[4].OneofWrappers = []any{}
 	file_object_proto_msgTypes[5].OneofWrappers = []any{
@@ -7968,21 +8055,21 @@ func file_object_proto_init() {
 	}
 	file_object_proto_msgTypes[18].OneofWrappers = []any{}
 	file_object_proto_msgTypes[22].OneofWrappers = []any{}
-	file_object_proto_msgTypes[26].OneofWrappers = []any{}
 	file_object_proto_msgTypes[27].OneofWrappers = []any{}
 	file_object_proto_msgTypes[28].OneofWrappers = []any{}
-	file_object_proto_msgTypes[31].OneofWrappers = []any{}
+	file_object_proto_msgTypes[29].OneofWrappers = []any{}
 	file_object_proto_msgTypes[32].OneofWrappers = []any{}
-	file_object_proto_msgTypes[36].OneofWrappers = []any{
+	file_object_proto_msgTypes[33].OneofWrappers = []any{}
+	file_object_proto_msgTypes[37].OneofWrappers = []any{
 		(*Watch_Cursor)(nil),
 		(*Watch_Start)(nil),
 	}
-	file_object_proto_msgTypes[39].OneofWrappers = []any{}
-	file_object_proto_msgTypes[43].OneofWrappers = []any{}
-	file_object_proto_msgTypes[48].OneofWrappers = []any{}
-	file_object_proto_msgTypes[51].OneofWrappers = []any{}
-	file_object_proto_msgTypes[60].OneofWrappers = []any{}
-	file_object_proto_msgTypes[61].OneofWrappers = []any{
+	file_object_proto_msgTypes[40].OneofWrappers = []any{}
+	file_object_proto_msgTypes[44].OneofWrappers = []any{}
+	file_object_proto_msgTypes[49].OneofWrappers = []any{}
+	file_object_proto_msgTypes[52].OneofWrappers = []any{}
+	file_object_proto_msgTypes[61].OneofWrappers = []any{}
+	file_object_proto_msgTypes[62].OneofWrappers = []any{
 		(*ConfigureBucket_Document_)(nil),
 		(*ConfigureBucket_RevokeUrl)(nil),
 		(*ConfigureBucket_Lifecycle_)(nil),
@@ -7990,17 +8077,17 @@ func file_object_proto_init() {
 		(*ConfigureBucket_LogTo)(nil),
 		(*ConfigureBucket_Feed)(nil),
 	}
-	file_object_proto_msgTypes[68].OneofWrappers = []any{}
-	file_object_proto_msgTypes[70].OneofWrappers = []any{}
-	file_object_proto_msgTypes[77].OneofWrappers = []any{}
-	file_object_proto_msgTypes[84].OneofWrappers = []any{}
+	file_object_proto_msgTypes[69].OneofWrappers = []any{}
+	file_object_proto_msgTypes[71].OneofWrappers = []any{}
+	file_object_proto_msgTypes[78].OneofWrappers = []any{}
+	file_object_proto_msgTypes[85].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_object_proto_rawDesc), len(file_object_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   87,
+			NumMessages:   88,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -150,6 +150,8 @@ func (c *connection) open(f frame.Frame) {
 		} else {
 			c.answer(f.Stream, codeNotFound, nil)
 		}
+	case *pb.Request_Trial:
+		c.answer(f.Stream, 0, nil)
 	case *pb.Request_Get:
 		until := time.Now().Add(time.Duration(asked.Get.WaitMs) * time.Millisecond)
 		c.downloads = append(c.downloads, &download{id: f.Stream, name: asked.Get.Name, get: asked.Get, waitsUntil: until, granted: f.B})

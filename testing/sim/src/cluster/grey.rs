@@ -40,19 +40,20 @@ pub(super) async fn play(world: &World, operator: &Operator<'_>) {
         let config = world.client_config(load::TENANT, format!("client-{number}"));
         world.add_client(Program::Client(Application::new(number, config, &world.plan).into()));
     }
-    let config = Config { connections: 3, ..world.client_config(load::TENANT, "timed".into()) };
-    let client = &Client::new(config).expect("the config is valid");
     let fault = &Cell::new(None);
-    let time = async |(connection, (size, rest, most)): (usize, (usize, Duration, Duration))| loop {
-        sleep(rest.mul_f64(kernel::fraction())).await;
-        let took = load::time_a_round(&client.on_connection(connection), size).await;
-        let ([put, get, delete], fault) = (took, fault.get());
-        // A large upload moves in time only if a small call has met the same fault.
-        let is_bulk = size == BULK.0;
-        let is_prompt = (put <= most || is_bulk) && get <= most && delete <= SMALL.2;
-        require!(is_prompt, Check::Promptness, "{size} bytes took {took:?}, after {fault:?}");
-        if is_bulk && (BULK_IS_LATE..=most).contains(&put) {
-            count(UPLOAD_MOVED);
+    let time = async |(number, (size, rest, most)): (usize, (usize, Duration, Duration))| {
+        // Each has a client of its own, so that an upload has no call beside it to meet the fault first.
+        let config = world.client_config(load::TENANT, format!("timed-{number}"));
+        let client = Client::new(Config { connections: 3, ..config }).expect("the config is valid");
+        loop {
+            sleep(rest.mul_f64(kernel::fraction())).await;
+            let took = load::time_a_round(&client.on_connection(number), size).await;
+            let ([put, get, delete], fault) = (took, fault.get());
+            let is_prompt = put <= most && get <= most && delete <= SMALL.2;
+            require!(is_prompt, Check::Promptness, "{size} bytes took {took:?}, after {fault:?}");
+            if size == BULK.0 && put >= BULK_IS_LATE {
+                count(UPLOAD_MOVED);
+            }
         }
     };
     let faults = async {

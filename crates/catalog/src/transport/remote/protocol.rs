@@ -345,6 +345,9 @@ pub struct Response {
     /// For a trial: how long it has waited for a thread, on its way through the member.
     #[prost(uint64, tag = "40")]
     pub lag_us: u64,
+    /// The longest such wait of the last seconds, while the member was leading a busy shard.
+    #[prost(uint64, tag = "41")]
+    pub strain_us: u64,
 }
 
 /// Why a request was not carried out.

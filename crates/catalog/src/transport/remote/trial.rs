@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::members::{Members, Route};
+use super::peak::Peak;
 use super::protocol::{Complaint, Operation, Request, Trial};
 use crate::timers::{POLL, SILENT_AFTER, SUSPECT_AFTER};
 
@@ -31,6 +32,13 @@ const USUAL_REQUESTS: u32 = 16;
 const SLOWEST_TRIALS: u32 = 8;
 /// Cores are short if a trial waits for one for this long, within a member or in this process.
 const STARVED: Duration = Duration::from_millis(15);
+/// A trial wakes about so many threads in turn, and a busy leader's [strain](super::protocol::Response::strain_us)
+/// may have delayed each. The leader may fail for twice as long as that explains.
+const WAKES: u32 = 8;
+/// A strain beyond this shows threads that have more work than their share of the cores. A trial then waits for
+/// that work too, so its delay grows with the square.
+const SATURATED: Duration = Duration::from_millis(5);
+const LONGEST_EXCUSE: Duration = Duration::from_secs(3);
 /// No trial is held for this long then. Longer saves work, and a fault that begins meanwhile is met later.
 const REST: Duration = Duration::from_secs(2);
 /// A leader is slow, whatever the load, if so many more of its trials have taken this long with no wait for a core
@@ -51,6 +59,8 @@ pub(super) struct Trials {
     usual_us: AtomicU64,
     schedule: Mutex<Schedule>,
     streak: Mutex<Option<Streak>>,
+    /// Of whichever member has led.
+    strain: Mutex<Peak>,
     /// See [`Trial::intended`].
     pub(super) intended: Mutex<Option<WitnessList>>,
 }
@@ -69,6 +79,7 @@ struct Streak {
     began: Instant,
     /// See [`SURELY_SLOW`].
     count: u32,
+    fastest: Duration,
 }
 
 /// The leader's part in a series of trials.
@@ -95,21 +106,31 @@ impl Trials {
         Duration::from_micros(self.usual_us.load(Relaxed))
     }
 
+    /// For how long the load alone could delay a trial of the leader's.
+    fn excuse(&self) -> Duration {
+        let strain = self.strain.lock().after(Duration::ZERO, Instant::now()).min(LONGEST_EXCUSE);
+        (WAKES * strain).mul_f64(strain.div_duration_f64(SATURATED).max(1.0)).min(LONGEST_EXCUSE)
+    }
+
     /// The leader has passed a trial that `took` so long, and `lag` of that was spent waiting for its cores.
     fn leader_passed(&self, route: Route, took: Duration, lag: Duration) {
         let streak = &mut *self.streak.lock();
-        let new = Streak { route, began: Instant::now(), count: 0 };
+        let new = Streak { route, began: Instant::now(), count: 0, fastest: took };
         let old = streak.filter(|it| it.route == route).unwrap_or(new);
         let count = if lag < STARVED { old.count + 1 } else { old.count.saturating_sub(1) };
-        *streak = (took >= SURELY_SLOW.1 + lag && count > 0).then_some(Streak { count, ..old });
+        *streak = (took >= SURELY_SLOW.1 + lag.max(self.excuse()) && count > 0).then_some(Streak {
+            count,
+            fastest: old.fastest.min(took),
+            ..old
+        });
     }
 
     fn streak(&self, route: Route) -> Option<Streak> {
         self.streak.lock().filter(|it| it.route == route)
     }
 
-    fn surely_slow_since(&self, route: Route) -> Option<Instant> {
-        Some(self.streak(route).filter(|it| it.count >= SURELY_SLOW.0)?.began)
+    fn surely_slow(&self, route: Route) -> Option<Streak> {
+        self.streak(route).filter(|it| it.count >= SURELY_SLOW.0)
     }
 
     fn is_over(&self) -> bool {
@@ -171,7 +192,7 @@ impl Members {
             let began = Instant::now();
             let lag = if route.is_relay { None } else { self.try_member(route.member, None).await };
             lag.inspect(|lag| self.trials.leader_passed(route, began.elapsed(), *lag));
-            let is_slow = self.trials.surely_slow_since(route).is_some();
+            let is_slow = self.trials.surely_slow(route).is_some();
             match lag {
                 Some(lag) if lag >= STARVED && !is_slow => return Err(Starved),
                 Some(_) => record.lock().last_pass = Some((Instant::now(), began.elapsed())),
@@ -196,8 +217,8 @@ impl Members {
             let (began, Record { last_pass, began: first }) = (Instant::now(), *record.lock());
             let (at, took) = last_pass.unwrap_or((first, Duration::ZERO));
             // A leader that passes nothing at all is pursued, whatever the load.
-            let slow_since = self.trials.surely_slow_since(route);
-            if last_pass.is_some() && lag >= STARVED && slow_since.is_none() {
+            let slow = self.trials.surely_slow(route);
+            if last_pass.is_some() && lag >= STARVED && slow.is_none() {
                 return Starved;
             }
             let is_better =
@@ -205,13 +226,16 @@ impl Members {
             let complaint = slowest.filter(is_better).map(|own| Complaint {
                 term: route.term.0,
                 failing_ms: (began - failing_since).as_millis() as u32,
-                patience_ms: (usual * USUAL_REQUESTS).max(own.max(lag) * SLOWEST_TRIALS).as_millis()
-                    as u32,
+                patience_ms: (usual * USUAL_REQUESTS)
+                    .max(own.max(lag) * SLOWEST_TRIALS)
+                    .max(2 * self.trials.excuse())
+                    .as_millis() as u32,
             });
-            let sure = slow_since.filter(|_| latest.as_ref().is_some_and(is_better));
-            let sure = sure.map(|since| Complaint {
+            // Where all links are full, any member is now and then far quicker than the leader's latest.
+            let sure = slow.filter(|it| latest.is_some_and(|own| own * TIMES_AS_FAST < it.fastest));
+            let sure = sure.map(|streak| Complaint {
                 term: route.term.0,
-                failing_ms: (began - since).as_millis() as u32,
+                failing_ms: (began - streak.began).as_millis() as u32,
                 patience_ms: 0,
             });
             let passed = self.try_member(rival, sure.or(complaint)).await;
@@ -233,6 +257,7 @@ impl Members {
         let trial = Trial { complaint, intended: self.trials.intended.lock().clone() };
         let request = Request { operation: Some(Operation::Trial(trial)), ..Request::default() };
         let response = timeout(SPAN, self.send(member, &request)).await.ok()?.ok()?;
+        self.trials.strain.lock().after(Duration::from_micros(response.strain_us), Instant::now());
         Some(Duration::from_micros(response.lag_us))
     }
 }

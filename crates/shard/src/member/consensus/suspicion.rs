@@ -19,7 +19,7 @@ const ROUND_TRIPS: u32 = 2;
 /// Lateness fades by one part in so many of the time that passes, so within half a minute by default.
 const FADING: u32 = 256;
 /// A hold-up, as a sign of load, fades so many times as fast.
-const FADES_FASTER: u32 = 8;
+const FADES_FASTER: u32 = 4;
 
 #[derive(Debug)]
 pub(crate) struct Suspicion {
