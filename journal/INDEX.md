@@ -127,6 +127,7 @@
 
 ### Sharing connections and memory
 
+- [A window bounds a gateway's small work while cores are short](a-window-for-small-work.md). The floor of a rate can be more than the cores do, and a refusal costs them too.
 - [A request is charged for all the memory that it holds](charging-requests.md). Real memory had been several times the budget.
 - [A tenant's clients take turns in every fair queue](clients-take-turns.md). A farm is one tenant, so fairness among tenants did not protect it from itself.
 - [A stream has no credit until it asks](credit-on-request.md). Two blocks for every stream would have taken 1.2 GiB.

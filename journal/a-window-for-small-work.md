@@ -1,0 +1,49 @@
+# A window bounds a gateway's small work while cores are short
+
+While a gateway's tasks wait for cores and its small requests are slow, it keeps only a few dozen of them under way for each thread. The rest wait in the
+fair queue, where they are not refused until half of their time has gone.
+
+**Status:** in force, beside [the rate](pacing-the-cpu.md). It ends the collapse, and **misses the aim of 100 ms** for a modest client on the machine that we had.
+
+## The problem
+
+With all roles on the same cores, twice the load gave 7 to 22% of the goodput, a modest client waited for up to 45 s, leaders changed and thousands of chunks were repaired.
+
+The rate's floor was more than the cores could do, so gateways started everything. The pile then stood in run queues and at the leaders, where nothing is fair. Calls outlived the
+catalog's 8 s and were sent again. Puts that were given up left chunks on some nodes, which the keeper completed. A leader failed its trials because it had the work.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| A lower floor for the rate | A host that takes the cores away would then stop the gateway. No one figure suits both. |
+| A window that follows latency alone | Not built. A full link or a spinning disk makes every request slow, and a smaller window would only starve them. |
+| Permits that adapt at each shard | Not built. The leader would have to say how much of its delay is for cores. It is what a leader that is short of cores on its own machine still lacks. |
+| A window of 36 ms of the rate | One core: goodput from 52 to 682 a second, with no election and no repair. Three cores: a modest p99 of 0.5 to 2.7 s. |
+| The same at 12 and 6 ms, with shorter targets for the delay | A modest p50 of 35 and 30 ms for gets, against 67. But 2,100 and 970 operations a second with 480 in flight, against 5,300. |
+| **A window of its own, which shrinks while ticks take 3 ms and requests 20** | Chosen. [The benchmark](../docs/benchmarks/faults.md) has its figures. |
+
+The window of 36 ms opened too far. A gateway's threads ask for short turns, so its ticks were mostly within 12 ms while it waited for a core 80% of the time. Meanwhile the leader's one Raft thread had 8% of a core, and
+commits took 120 to 260 ms. The rate's own target could not be lowered, since that would slow bulk on any noisy host.
+
+A request counts for only four usual requests' time, so nothing has to give a permit back before it waits for its client, and a dead disk cannot fill the window.
+
+## Refusals are not cheap
+
+Goodput fell from 5,400 to 2,200 a second as the first queues became 3 s old. From then on there was about one refusal for each success, since a retry that succeeds earns two more. The slots already bound what a
+client can have waiting, and its wait delays no other. So this queue now refuses only at half of a request's time, and the same runs have no refusal. A request that is cancelled also leaves the queue, where a lost rival used to be served.
+
+## Elections
+
+The claims that were left came by two ways. Twelve slow trials with no wait for a core can happen by chance, given minutes. And a trial's wait for Raft's own thread was not counted as such a wait.
+
+A leader that serves 50 operations a second now reports its longest recent wait, and the callers' patience grows with the square of that. Sixteen times that wait still left three claims in three runs, after failures of 197, 766 and
+1,047 ms with waits of 9, 26 and 43. The price is that a busy leader on starved cores keeps a bad link for up to 6 s, and a link that is only slow for good.
+
+## Wrong guesses
+
+- That late pings or hedges fed the collapse. Hedges add a burst of 256 for each client as it begins, which waits in that client's own queue.
+- The first probe asked for 140 operations a second where a fair share was 80. It was not modest, and waited for itself.
+- The crowd had as many streams for puts as for gets. A fair queue then serves them equally, where the measure of the most had 70% gets, and a put costs three gets. That alone read as a loss of a fifth.
+
+**Topic:** Sharing connections and memory. The floor of a rate can be more than the cores do, and a refusal costs them too.
