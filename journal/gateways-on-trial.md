@@ -43,6 +43,7 @@ In the simulator, every upload now ends within 1.2 s of its start, with a client
 
 - That a late ping is always worth a trial. An upload on a slow link of its own had eleven, which waited behind its blocks and could show nothing. A connection that may be
   waiting for its own queue is now tried only if it has already lost.
-- That a lost trial could always move an upload. On a link of a few KB/s the trial loses to one on an idle connection, whichever end is slow, and the upload would begin again for ever. One that trickles stays.
+- That a lost trial could always move an upload. Behind a deep queue of its own blocks, the trial loses to one on an idle connection, and the upload would begin again for ever. Go's test of a slow link showed that. One stays while its
+  pings are late and its gateway is being heard.
 
 **Topic:** Failure, repair and collection. One rule judges gateways, and pings and their own word only raise the doubt.

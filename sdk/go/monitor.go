@@ -63,7 +63,9 @@ func (p *pool) lookForDoubt(now time.Time) {
 		c.judge(now)
 		// A trial that begins now is decided by the time that the upload is late.
 		if bucket, name, isStuck := c.StuckUpload(answerTime - hedge.LeastDelay); isStuck && c.status == good {
-			p.doubt(c, &pb.Trial{Bucket: bucket, Name: name}, now)
+			if !c.trickles() {
+				p.doubt(c, &pb.Trial{Bucket: bucket, Name: name}, now)
+			}
 		} else if (isNews && lag > lateLag) || c.State().CutOff || c.status != good {
 			p.doubt(c, &pb.Trial{}, now)
 		}

@@ -127,10 +127,11 @@ func (c *connection) lags() bool {
 	return known && lag >= queueLag
 }
 
-// trickles reports whether its blocks are moving, but so few that it cannot be told whose link holds them back.
+// trickles reports whether it lags while its gateway is being heard, and moves too little to tell whose link is
+// the cause. Blocks that have left long ago may still be in a router's queue.
 func (c *connection) trickles() bool {
-	bytes := c.State().MovingBytes
-	return bytes > 0 && bytes < queueBytes && c.lags()
+	state := c.State()
+	return state.MovingBytes < queueBytes && state.IsHeard && c.lags()
 }
 
 // moveStuckUploads takes from c the uploads that stand still, if its gateway has lost a race and another has not.

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::dial::Refusal;
 use super::gateways::Address;
-use super::link::Status;
+use super::record::Status;
 use super::{Link, Pool};
 use crate::retry::{at_least, backoff};
 use crate::timing::{ANSWER_TIME, MEMBERSHIP_AGE, SETTLE_TIME};

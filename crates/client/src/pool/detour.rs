@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::link::Status;
+use super::record::Status;
 use super::{Link, Pool};
 use crate::retry::at_least;
 use crate::timing::{ANSWER_TIME, POLL_PERIOD, SETTLE_TIME};

@@ -9,8 +9,7 @@ use tokio::time::Instant;
 
 use super::gateways::Address;
 use super::load::{Load, Outstanding};
-use super::record::Record;
-use super::rivals::QUEUE_BYTES;
+use super::record::{Record, Status};
 use crate::Key;
 use crate::hedge::LEAST_DELAY;
 use crate::timing::ANSWER_TIME;
@@ -22,19 +21,8 @@ const QUEUE_LAG: Duration = LEAST_DELAY.checked_div(3).unwrap();
 /// look for another gateway. Shorter leaves a dead gateway sooner, and dials more often for one that has only paused.
 const SILENT_AFTER: Duration = Duration::from_millis(600);
 
-/// The pool's judgement of a connection. Better is less.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Status {
-    #[default]
-    Good,
-    /// Its gateway has lately lost a race, so new calls avoid it.
-    Ejected,
-    /// It has lost every trial for a while. It is replaced, and its downloads move.
-    Slow,
-    /// The same, and it could not serve at all. Its uploads move too.
-    CutOff,
-    Silent,
-}
+/// A connection that has lately carried so many bytes may have a queue of its own.
+pub(super) const QUEUE_BYTES: u64 = 64 << 10;
 
 /// A connection that a gateway has welcomed.
 pub(crate) struct Link {
@@ -79,9 +67,13 @@ impl Link {
         self.connection.lag(ANSWER_TIME).is_some_and(|it| it >= QUEUE_LAG)
     }
 
-    /// Whether its blocks are moving, but so few that it cannot be told whose link holds them back.
+    /// Whether it lags while its gateway is being heard, and moves too little to tell whose link is the cause.
+    /// Blocks that have left long ago may still be in a router's queue.
     pub(crate) fn trickles(&self) -> bool {
-        self.connection.moving_bytes().is_some_and(|it| it < QUEUE_BYTES) && self.lags()
+        let connection = &self.connection;
+        connection.moving_bytes().is_none_or(|it| it < QUEUE_BYTES)
+            && self.lags()
+            && connection.silence() < SILENT_AFTER / 3 + connection.slack()
     }
 
     /// Counts a small operation in its load.

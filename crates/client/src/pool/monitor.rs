@@ -8,8 +8,8 @@ use keelhaul_model::object::Trial;
 use tokio::time::{Instant, sleep};
 
 use super::Pool;
-use super::link::{Link, Status};
-use super::rivals::QUEUE_BYTES;
+use super::link::{Link, QUEUE_BYTES};
+use super::record::Status;
 use crate::hedge::LEAST_DELAY;
 use crate::timing::POLL_PERIOD;
 

@@ -6,12 +6,25 @@ use std::time::Duration;
 use keelhaul_model::object::Trial;
 use tokio::time::Instant;
 
-use super::link::Status;
 use crate::timing::{ANSWER_TIME, SETTLE_TIME};
 
 /// The time between two trials. It doubles while they clear the gateway, so that slow disks and full links
 /// cause few. Longer meets a fault later that begins meanwhile.
 const RESTS: RangeInclusive<Duration> = ANSWER_TIME.checked_div(4).unwrap()..=SETTLE_TIME;
+
+/// The pool's judgement of a connection. Better is less.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Status {
+    #[default]
+    Good,
+    /// Its gateway has lately lost a race, so new calls avoid it.
+    Ejected,
+    /// It has lost every trial for a while. It is replaced, and its downloads move.
+    Slow,
+    /// The same, and it could not serve at all. Its uploads move too.
+    CutOff,
+    Silent,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Verdict {

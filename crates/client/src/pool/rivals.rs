@@ -5,12 +5,10 @@ use std::sync::Arc;
 use keelhaul_mux::Place;
 use tokio::time::Instant;
 
-use super::link::Status;
+use super::link::QUEUE_BYTES;
+use super::record::Status;
 use super::{Link, Pool};
 use crate::hedge::{Elsewhere, LEAST_DELAY};
-
-/// A connection that has lately carried so many bytes may have a queue of its own.
-pub(super) const QUEUE_BYTES: u64 = 64 << 10;
 
 impl Pool {
     /// The best connection that leads to none of `gateways`. If all lead to the last of them, this asks

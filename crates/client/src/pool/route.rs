@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use super::link::Status;
+use super::record::Status;
 use crate::timing::ANSWER_TIME;
 
 /// A connection is passed over if it costs this much more than so many times the cheapest. Less

@@ -44,14 +44,13 @@ async fn until_stuck(client: &Client, upload: Resumption<'_>, exchange: &Exchang
             since = Instant::now();
         }
         // A trial that begins now is decided by the time that the upload is late.
-        if since.elapsed() + LEAST_DELAY < ANSWER_TIME {
+        if since.elapsed() + LEAST_DELAY < ANSWER_TIME || link.trickles() {
             continue;
         }
         let waiter = Waiter { pool, step: Step::Transfer, since, gateways };
         if !link.is_in_trouble() {
             pool.doubt(&link, subject);
-        } else if !link.trickles()
-            && !exchange.waits_its_turn(pool)
+        } else if !exchange.waits_its_turn(pool)
             && waiter.if_late(|other| (!other.is_in_trouble()).then_some(())).is_some()
         {
             return;

@@ -159,6 +159,8 @@ type State struct {
 	BestRoundTrip time.Duration
 	// MovingBytes is what it has carried in the last second or two, or 0 unless its blocks are moving now.
 	MovingBytes int
+	// IsHeard means that the gateway has spoken as lately as one does that sends or acknowledges blocks.
+	IsHeard bool
 	// Slack is how long the link itself may keep the gateway from being heard.
 	Slack time.Duration
 }
@@ -179,6 +181,7 @@ func (c *Conn) State() State {
 		HasSlot:       len(c.unopened) < int(c.slots.limit-c.slots.used),
 		BestRoundTrip: c.bestRoundTrip,
 		MovingBytes:   c.flow.movingBytes(),
+		IsHeard:       c.flow.isHeard(),
 		Slack:         c.flow.slack(),
 	}
 }

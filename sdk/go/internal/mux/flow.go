@@ -43,9 +43,11 @@ func (f *flow) timed(roundTrip time.Duration) {
 // slack is how long the link itself may keep the gateway from being heard.
 func (f *flow) slack() time.Duration { return slackRoundTrips * f.usualRoundTrip }
 
+func (f *flow) isHeard() bool { return time.Since(f.heardAt) < talksWithin+f.slack() }
+
 // movingBytes is what has crossed in the last second or two, or 0 unless blocks are moving now.
 func (f *flow) movingBytes() int {
-	if time.Since(later(f.sentAt, f.receivedAt)) >= flowPeriod+f.slack() || time.Since(f.heardAt) >= talksWithin+f.slack() {
+	if time.Since(later(f.sentAt, f.receivedAt)) >= flowPeriod+f.slack() || !f.isHeard() {
 		return 0
 	}
 	return f.bytes + f.earlierBytes
