@@ -1,5 +1,6 @@
 //! What carries a connection's frames.
 
+use std::future::poll_fn;
 use std::io;
 use std::task::{Context, Poll};
 
@@ -50,7 +51,10 @@ impl Carrier {
     }
 
     pub(crate) fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.socket().map_or(Poll::Ready(Ok(())), |socket| socket.poll_flush(cx))
+        match self {
+            Self::Socket(socket) => socket.poll_flush(cx),
+            Self::Local(pipe) => pipe.poll_flush(cx).map(Ok),
+        }
     }
 
     pub(crate) fn move_here(&mut self) -> io::Result<()> {
@@ -68,7 +72,10 @@ impl Carrier {
                 socket.write_one(last).await?;
                 socket.close().await?;
             }
-            Self::Local(pipe) => pipe.write(vec![local::as_received(last).0]),
+            Self::Local(pipe) => {
+                poll_fn(|cx| pipe.poll_flush(cx)).await;
+                pipe.write(vec![local::as_received(last).0]);
+            }
         }
         Ok(())
     }

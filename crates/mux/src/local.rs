@@ -7,6 +7,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::channel::mpsc as queue;
 use keelhaul_wire::{Content, Decoder, Frame};
 use tokio::sync::{mpsc, oneshot};
 
@@ -15,6 +17,10 @@ use crate::budget::{Block, Buffer};
 
 /// More dials than this wait for their turn.
 const BACKLOG: usize = 64;
+
+/// A sender waits once its peer has so many batches to read, as it would for a socket. Credit bounds the
+/// blocks among them, and this the notes and pings, which need none.
+const QUEUED_BATCHES: usize = 64;
 
 /// What a server is told is the address of such a peer.
 pub(crate) const PEER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0);
@@ -51,7 +57,7 @@ impl Default for LocalListener {
 impl LocalAddress {
     pub(crate) async fn connect(&self, hello: Bytes) -> Result<(Pipe, Content<Buffer>), Loss> {
         let ((to_server, at_server), (to_client, at_client)) =
-            (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+            (queue::channel(QUEUED_BATCHES), queue::channel(QUEUED_BATCHES));
         let (reply, replied) = oneshot::channel();
         let knock = Knock { hello, pipe: Pipe { sending: to_client, receiving: at_server }, reply };
         self.0.send(knock).await.map_err(|_| Loss::HungUp)?;
@@ -60,11 +66,10 @@ impl LocalAddress {
     }
 }
 
-/// One end of a connection. Credit and slots bound its queues, since both ends keep the protocol.
-/// Notes and pings need neither, and pile up only for the `dead_after` in which a peer may be silent.
+/// One end of a connection.
 pub(crate) struct Pipe {
-    sending: mpsc::UnboundedSender<Vec<Frame<Buffer>>>,
-    receiving: mpsc::UnboundedReceiver<Vec<Frame<Buffer>>>,
+    sending: queue::Sender<Vec<Frame<Buffer>>>,
+    receiving: queue::Receiver<Vec<Frame<Buffer>>>,
 }
 
 impl Pipe {
@@ -74,13 +79,20 @@ impl Pipe {
         cx: &mut Context<'_>,
         frames: &mut Vec<Frame<Buffer>>,
     ) -> Poll<Result<(), Loss>> {
-        frames.extend(ready!(self.receiving.poll_recv(cx)).ok_or(Loss::HungUp)?);
+        frames.extend(ready!(self.receiving.poll_next_unpin(cx)).ok_or(Loss::HungUp)?);
         Poll::Ready(Ok(()))
     }
 
-    /// If the peer has gone, reading says so, after the frames that it sent last.
-    pub(crate) fn write(&self, frames: Vec<Frame<Buffer>>) {
-        let _ = self.sending.send(frames);
+    /// Only once it is [flushed](Self::poll_flush). If the peer has gone, reading says so, after the
+    /// frames that it sent last.
+    pub(crate) fn write(&mut self, frames: Vec<Frame<Buffer>>) {
+        let sent = self.sending.try_send(frames);
+        assert!(!sent.is_err_and(|error| error.is_full()), "a full pipe is not written to");
+    }
+
+    /// Is ready when it can take another batch.
+    pub(crate) fn poll_flush(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        self.sending.poll_ready(cx).map(drop)
     }
 }
 
@@ -94,4 +106,29 @@ pub(crate) fn as_received(frame: Frame<Block>) -> (Frame<Buffer>, usize) {
     let _ = frame.encode(&mut bytes);
     let decoded = Decoder::default().decode(&mut &bytes[..]).ok().flatten();
     (decoded.expect("a frame of our own is well formed"), bytes.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn p5_l_a_peer_that_does_not_read_is_sent_only_so_much() {
+        let (mut listener, address) = LocalListener::bind();
+        let accept = async {
+            let Knock { pipe, reply, .. } = listener.0.recv().await.unwrap();
+            _ = reply.send(Content::Ping(0));
+            pipe
+        };
+        let (dialled, mut peer) = tokio::join!(address.connect(Bytes::new()), accept);
+        let (mut ours, cx) = (dialled.unwrap().0, &mut Context::from_waker(Waker::noop()));
+        for _ in 0..=QUEUED_BATCHES {
+            assert!(ours.poll_flush(cx).is_ready());
+            ours.write(vec![Frame::connection(Content::Ping(1))]);
+        }
+        assert!(ours.poll_flush(cx).is_pending());
+        assert!(peer.poll_read(cx, &mut Vec::new()).is_ready() && ours.poll_flush(cx).is_ready());
+    }
 }
