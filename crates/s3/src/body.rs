@@ -31,7 +31,7 @@ use crate::keys::hex;
 use crate::overwrites::{CommitPermit, Overwrite};
 use crate::query::parameters;
 
-/// How much of a download a connection is given at a time.
+/// How much of a live upload a follower's connection is given at a time.
 pub(crate) const PIECE_BYTES: usize = 32 << 10;
 
 /// What a client has said about a body before sending it.

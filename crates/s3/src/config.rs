@@ -7,10 +7,14 @@ use std::time::Duration;
 use keelhaul_model::address;
 use keelhaul_model::units::{Size, Time};
 use keelhaul_node::ConfigPath;
+use keelhaul_node::machine::PROGRAM_MEMORY;
 use serde::{Deserialize, Deserializer, de};
 
+use crate::gathering;
 use crate::keys::AccessKey;
+use crate::memory::Division;
 use crate::setup_error::Error;
+use crate::tls::Tls;
 
 /// What a front needs to know.
 #[derive(Clone, Debug)]
@@ -67,7 +71,11 @@ impl Config {
         let ca = &self.client.ca;
         let authorities = std::fs::read(ca).map_err(|error| Error::in_file(ca, error))?;
         keelhaul_mux::tls::Trust::from_pem(&authorities).map_err(|it| Error::in_file(ca, it))?;
-        self.tls.clone().map(crate::tls::Tls::load).transpose().map(drop)
+        self.load_tls().map(drop)
+    }
+
+    pub(crate) fn load_tls(&self) -> Result<Option<Tls>, Error> {
+        self.tls.clone().map(|files| Tls::load(files, self.client.tls_records)).transpose()
     }
 
     pub(crate) fn drain_delay(&self) -> Duration {
@@ -88,8 +96,7 @@ pub struct ConfigFile {
     tls_key: Option<ConfigPath>,
     #[serde(default = "default_domain", deserialize_with = "host")]
     domain: String,
-    #[serde(default = "default_max_clients")]
-    max_clients: u32,
+    max_clients: Option<u32>,
     memory: Option<Size>,
     #[serde(default = "default_drain_delay")]
     drain_delay: Time,
@@ -98,16 +105,41 @@ pub struct ConfigFile {
     pub threads: Option<usize>,
 }
 
+/// What a front of its own needs however busy it is: its program, and the lists that it is gathering.
+const FIXED_BYTES: u64 = PROGRAM_MEMORY.0 + gathering::SHARED_BYTES as u64;
+
 impl ConfigFile {
-    /// Reads the files that it names.
-    pub fn resolve(self) -> Result<Config, Error> {
-        let Self { name, metrics, domain, max_clients, .. } = self;
-        let mut client = keelhaul_client::Config::load(&self.client)?;
-        client.memory = self.memory.map_or(client.memory, |size| size.0);
-        let tls = tls_files(self.tls_certificate, self.tls_key)?;
-        if !(1..=1_000_000).contains(&max_clients) {
+    /// Says what is wrong with it, as far as that shows without reading a file.
+    pub fn check(&self) -> Result<(), Error> {
+        self.divide().map(drop)
+    }
+
+    /// The least `memory` that it may have.
+    pub fn least_memory(&self) -> Size {
+        Size(FIXED_BYTES + Division::least(self.max_clients))
+    }
+
+    /// `None` if its memory has no bound of its own.
+    fn divide(&self) -> Result<Option<Division>, Error> {
+        if self.max_clients.is_some_and(|it| !(1..=1_000_000).contains(&it)) {
             return Err(Error::Config("max_clients must be from 1 to a million".into()));
         }
+        let divide = |memory: Size| {
+            let division = Division::of(memory.0, self.max_clients, FIXED_BYTES);
+            division.map_err(|lack| Error::Config(format!("memory is {memory}: {lack}")))
+        };
+        self.memory.map(divide).transpose()
+    }
+
+    /// Reads the files that it names.
+    pub fn resolve(self) -> Result<Config, Error> {
+        let division = self.divide()?;
+        let Self { name, metrics, domain, .. } = self;
+        let mut client = keelhaul_client::Config::load(&self.client)?;
+        client.memory = division.as_ref().map_or(client.memory, |it| it.pages);
+        let max_clients = division.map(|it| it.clients).or(self.max_clients);
+        let max_clients = max_clients.unwrap_or(Config::MAX_CLIENTS);
+        let tls = tls_files(self.tls_certificate, self.tls_key)?;
         let (listen, keys) = (self.listen.to_string(), AccessKey::load(&self.keys)?);
         let (keys_file, drain_delay) = (Some(self.keys.0), Some(self.drain_delay.0));
         Ok(Config {
@@ -148,6 +180,26 @@ fn default_drain_delay() -> Time {
     Time(Duration::from_secs(2))
 }
 
-fn default_max_clients() -> u32 {
-    Config::MAX_CLIENTS
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn parse(settings: &str) -> ConfigFile {
+        let text =
+            format!("name = 'a'\nlisten = '127.0.0.1:1'\nclient = 'c'\nkeys = 'k'\n{settings}");
+        keelhaul_client::parse_secret_toml(&text).unwrap()
+    }
+
+    #[test]
+    fn p5_l_a_fronts_memory_pays_for_its_program_and_its_connections_or_is_refused() {
+        for clients in ["", "max_clients = 8", "max_clients = 16384"] {
+            let with = |bytes| parse(&format!("{clients}\nmemory = '{bytes}B'")).divide();
+            let least = parse(clients).least_memory().0;
+            for bytes in [least, 2 * least, 64 << 30] {
+                assert!(FIXED_BYTES + with(bytes).unwrap().unwrap().bytes() <= bytes);
+            }
+            let error = with(least - (1 << 20)).unwrap_err().to_string();
+            assert!(error.contains("it needs 112MiB, and 256KiB for each"), "{error}");
+        }
+    }
 }

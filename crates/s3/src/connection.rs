@@ -11,13 +11,12 @@ use http::{HeaderMap, HeaderValue, Method, Request};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
-use keelhaul_mux::{Gate, Incoming, date_first_bytes};
+use keelhaul_mux::{Gate, Incoming, date_first_bytes, tls};
 use prometheus_client::metrics::gauge::Gauge;
-use tokio::io::{self, AsyncBufReadExt, AsyncRead, AsyncWrite};
+use rustls::ServerConfig;
+use tokio::io::{self, AsyncRead, AsyncWrite};
 use tokio::time::{Instant, timeout};
-use tokio_rustls::TlsAcceptor;
 
-use crate::body::PIECE_BYTES;
 use crate::drain::Drain;
 use crate::ffmpeg::{self, Mute};
 use crate::handler::Handler;
@@ -29,7 +28,7 @@ use crate::overwrites::Arrival;
 use crate::places::Place;
 use crate::prefix_url;
 
-// A stalled client costs what these two and `PIECE_BYTES` allow, and some 20 KiB of tasks. Smaller ones would cost
+// A stalled client costs what these two allow, and some 20 KiB of tasks. Smaller ones would cost
 // more system calls for each byte. journal/stalled-http-clients.md has the measurements.
 
 /// hyper reads this much at a time, and asks for more of a download while it has less.
@@ -52,7 +51,7 @@ const PARTING_TIME: Duration = Duration::from_secs(1);
 pub(crate) async fn serve_connection(
     Incoming { mut socket, permit, accepted, address }: Incoming,
     spoke_by: Instant,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Arc<ServerConfig>>,
     handler: Arc<Handler>,
     (drain, gate): (Drain, Gate),
     open: Gauge,
@@ -69,15 +68,15 @@ pub(crate) async fn serve_connection(
     let place = handler.places.enter(permit);
     let activity = Arc::new(Activity::default());
     let serve = async {
-        let (socket, context) = (gate.over(&mut socket), (&drain, &gate));
+        let (mut socket, context) = (gate.over(&mut socket), (&drain, &gate));
         let Some(tls) = tls else {
             let origin = (address, accepted, Some(spoke_by));
             return serve_http(socket, origin, (&place, &activity), handler, context).await;
         };
-        let handshake = tls.accept_with(socket, |it| it.set_buffer_limit(Some(PIECE_BYTES)));
         let begin = async {
-            let mut socket = handshake.await?;
-            let (read, accepted) = date_first_bytes(accepted, socket.fill_buf()).await;
+            let agreed = Box::pin(tls::accept(&mut socket, tls)).await?;
+            let mut socket = tls::Stream::new(socket, agreed.records);
+            let (read, accepted) = date_first_bytes(accepted, socket.readable()).await;
             read?;
             io::Result::Ok((socket, accepted))
         };

@@ -12,7 +12,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 const OWN_BYTES: usize = 32 << 10;
 
 /// For all the longer ones: some 50 full pages of ordinary names, or 12 of the longest.
-const SHARED_BYTES: usize = 16 << 20;
+pub(crate) const SHARED_BYTES: usize = 16 << 20;
 
 /// One key always leaves room for another's.
 const BYTES_OF_A_KEY: usize = SHARED_BYTES * 3 / 4;

@@ -9,16 +9,10 @@ use keelhaul_model::units::Size;
 use keelhaul_node::{ConfigPath, files, machine};
 use serde::Deserialize;
 
-use crate::allowance;
 use crate::config::{Config, default_domain, host, tls_files};
 use crate::keys::AccessKey;
+use crate::memory::Division;
 use crate::setup_error::Error;
-
-/// The most that an HTTP connection holds outside the pages and the allowance for documents.
-const CLIENT_BYTES: u64 = 256 << 10;
-
-/// With fewer pages than this, a few slow uploads would have them all.
-const LEAST_PAGES: Size = Size::mib(8);
 
 /// What must be left to the gateway itself, which pays for the program.
 const LEAST_GATEWAY: Size = machine::least_memory(keelhaul_node::Role::Gateway);
@@ -45,15 +39,6 @@ pub struct Host {
     pub s3: Option<Hosted>,
 }
 
-/// How a gateway's budget is divided.
-#[derive(Debug, PartialEq, Eq)]
-struct Division {
-    gateway: Size,
-    /// For bodies on their way through. The allowance for documents follows from it.
-    pages: u64,
-    clients: u32,
-}
-
 impl Hosted {
     /// Says what is wrong with it, as far as that shows without reading a file.
     pub fn check(&self, node: &keelhaul_node::Config) -> Result<(), Error> {
@@ -63,7 +48,7 @@ impl Hosted {
 
     /// Reads the files that it names, and takes the front's part out of the memory of `node`.
     pub fn resolve(self, node: &mut keelhaul_node::Config) -> Result<Config, Error> {
-        let Division { gateway, pages, clients } = self.divide(node.memory)?;
+        let (gateway, Division { pages, clients }) = self.divide(node.memory)?;
         node.memory = Some(gateway);
         let token = files::read(&self.token_file)?;
         let mut client =
@@ -86,30 +71,25 @@ impl Hosted {
         Size(LEAST_GATEWAY.0.saturating_add(self.memory.unwrap_or(LEAST_GATEWAY).0))
     }
 
-    fn divide(&self, budget: Option<Size>) -> Result<Division, Error> {
+    /// Also gives what is left to the gateway.
+    fn divide(&self, budget: Option<Size>) -> Result<(Size, Division), Error> {
         let budget =
             budget.unwrap_or_else(|| machine::default_budget().max(self.least_node_memory()));
         let own = self.memory.unwrap_or(Size(budget.0 / 2));
         let gateway = Size(budget.0.saturating_sub(own.0));
-        let usual = (own.0 / 2 / CLIENT_BYTES).clamp(1, Config::MAX_CLIENTS.into()) as u32;
-        let clients = self.max_clients.unwrap_or(usual);
-        let rest = own.0.saturating_sub(u64::from(clients) * CLIENT_BYTES);
-        let pages = rest.saturating_sub(allowance::of_a_front(rest.div_ceil(5) * 4) as u64);
-        let problem = if clients == 0 {
+        let problem = if self.max_clients == Some(0) {
             "s3.max_clients is 0".into()
         } else if gateway < LEAST_GATEWAY {
             format!(
                 "s3.memory is {own}, and must leave {LEAST_GATEWAY} of node.memory, which is {budget}"
             )
-        } else if pages < LEAST_PAGES.0 {
-            let fixed = Size(LEAST_PAGES.0 + allowance::of_a_front(0) as u64);
-            format!(
-                "s3.memory, which is half of node.memory unless it is set, is {own}: it needs {fixed}, \
-                 and {} for each of its {clients} max_clients",
-                Size(CLIENT_BYTES)
-            )
         } else {
-            return Ok(Division { gateway, pages, clients });
+            match Division::of(own.0, self.max_clients, 0) {
+                Ok(division) => return Ok((gateway, division)),
+                Err(lack) => format!(
+                    "s3.memory, which is half of node.memory unless it is set, is {own}: {lack}"
+                ),
+            }
         };
         Err(Error::Config(problem))
     }
@@ -119,7 +99,7 @@ impl Hosted {
 mod tests {
     use super::*;
 
-    fn divide(mib: u64, settings: &str) -> Result<Division, Error> {
+    fn divide(mib: u64, settings: &str) -> Result<(Size, Division), Error> {
         let text = format!("listen = '127.0.0.1:1'\ntoken_file = 't'\nkeys = 'k'\n{settings}");
         let hosted: Hosted = keelhaul_client::parse_secret_toml(&text).unwrap();
         hosted.divide(Some(Size::mib(mib)))
@@ -134,10 +114,11 @@ mod tests {
             (1024, "max_clients = 1800"),
             (148, "memory = '50MiB'\nmax_clients = 8"),
         ] {
-            let Division { gateway, pages, clients } = divide(mib, settings).unwrap();
-            let front =
-                pages + allowance::of_a_front(pages) as u64 + u64::from(clients) * CLIENT_BYTES;
-            assert!((((mib - 1) << 20)..=mib << 20).contains(&(gateway.0 + front)), "{mib}");
+            let (gateway, front) = divide(mib, settings).unwrap();
+            assert!(
+                (((mib - 1) << 20)..=mib << 20).contains(&(gateway.0 + front.bytes())),
+                "{mib}"
+            );
         }
     }
 

@@ -43,6 +43,7 @@ mod keep_alive;
 mod keys;
 mod layer;
 mod lull;
+mod memory;
 mod metadata;
 mod metrics;
 mod overwrites;

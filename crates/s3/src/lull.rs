@@ -5,6 +5,7 @@
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::mem;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -38,6 +39,8 @@ struct State {
     on_parting: Option<Lull>,
     has_parted: bool,
     is_sending: bool,
+    /// The answer's body waits until that has ended.
+    is_held_back: bool,
     /// The last request is a get whose answer has a length.
     is_download: bool,
     /// Counts requests and writes, each of which ends a lull.
@@ -49,13 +52,13 @@ pub(crate) struct UnderWay(Arc<Activity>);
 
 impl UnderWay {
     pub(crate) fn until_end_of(self, body: s3s::Body) -> Answer {
-        Answer { body, _request: self }
+        Answer { body, request: self }
     }
 }
 
 pub(crate) struct Answer {
     body: s3s::Body,
-    _request: UnderWay,
+    request: UnderWay,
 }
 
 impl Body for Answer {
@@ -66,6 +69,10 @@ impl Body for Answer {
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
     ) -> Poll<Option<io::Result<Frame<Bytes>>>> {
+        // Otherwise hyper would hold a second write behind the one that a stalled client has left.
+        if self.request.0.hold_back_if_sending() {
+            return Poll::Pending;
+        }
         Pin::new(&mut self.body).poll_frame(cx).map_err(io::Error::other)
     }
 
@@ -97,6 +104,12 @@ impl Activity {
     /// The last request has turned out to be the download of a saved version.
     pub(crate) fn note_download(&self) {
         self.0.lock().is_download = true;
+    }
+
+    fn hold_back_if_sending(&self) -> bool {
+        let state = &mut *self.0.lock();
+        state.is_held_back = state.is_sending;
+        state.is_held_back
     }
 
     /// A number that rises as such a download moves.
@@ -207,7 +220,11 @@ impl Layer for Watch<'_> {
     ) -> Poll<io::Result<()>> {
         self.look_for_end(socket.as_mut(), cx);
         let flushed = socket.poll_flush(cx);
-        self.activity.0.lock().is_sending = flushed.is_pending();
+        let state = &mut *self.activity.0.lock();
+        state.is_sending = flushed.is_pending();
+        if !state.is_sending && mem::take(&mut state.is_held_back) {
+            cx.waker().wake_by_ref();
+        }
         flushed
     }
 }

@@ -58,7 +58,7 @@ impl Server {
     }
 
     async fn start(config: Config, host: Option<&Node>) -> Result<Self, Error> {
-        let tls = config.tls.clone().map(Tls::load).transpose()?;
+        let tls = config.load_tls()?;
         let cannot_listen = |error| Error::Listen(config.listen.clone(), error);
         let listener = listen(&config.listen).await.map_err(cannot_listen)?;
         let address = listener.local_addr().map_err(cannot_listen)?;

@@ -5,7 +5,7 @@ use std::future::pending;
 use std::path::PathBuf;
 use std::sync::{Arc, LazyLock};
 
-use keelhaul_mux::tls::certificates;
+use keelhaul_mux::tls::{RECORDS_A_KEY, RecordLayer, certificates};
 use keelhaul_node::reload;
 use parking_lot::RwLock;
 use rustls::crypto::aws_lc_rs::cipher_suite::{
@@ -14,14 +14,9 @@ use rustls::crypto::aws_lc_rs::cipher_suite::{
 use rustls::crypto::{CipherSuiteCommon, CryptoProvider, aws_lc_rs};
 use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::{SupportedCipherSuite, Tls13CipherSuite};
-use tokio_rustls::TlsAcceptor;
+use rustls::{ServerConfig, SupportedCipherSuite, Tls13CipherSuite};
 
 use crate::setup_error::Error;
-
-/// 96 GiB at most. From 128 GiB on, Java asks for a new key with each record until it comes, and rustls takes that
-/// for a flood. It would take the answers to 32 changes in one download for one too, so they must not be frequent.
-const RECORDS_A_KEY: u64 = 3 << 21;
 
 /// Those of a chain and of its key.
 type Files = (PathBuf, PathBuf);
@@ -30,17 +25,19 @@ type Contents = (Vec<u8>, Vec<u8>);
 pub(crate) struct Tls {
     files: Files,
     at_start: Contents,
-    acceptor: RwLock<TlsAcceptor>,
+    records: RecordLayer,
+    acceptor: RwLock<Arc<ServerConfig>>,
 }
 
 impl Tls {
-    pub(crate) fn load(files: Files) -> Result<Self, Error> {
+    pub(crate) fn load(files: Files, records: RecordLayer) -> Result<Self, Error> {
         let at_start = read(&files)?;
-        Ok(Self { acceptor: RwLock::new(acceptor(&files, &at_start)?), files, at_start })
+        let acceptor = RwLock::new(records.for_server(acceptor(&files, &at_start)?));
+        Ok(Self { files, at_start, records, acceptor })
     }
 
     /// For one new connection.
-    pub(crate) fn acceptor(&self) -> TlsAcceptor {
+    pub(crate) fn acceptor(&self) -> Arc<ServerConfig> {
         self.acceptor.read().clone()
     }
 }
@@ -50,7 +47,8 @@ pub(crate) async fn follow(tls: Option<&Tls>) {
     let Some(tls) = tls else { return pending().await };
     let files = tls.files.clone();
     let apply = |found: &Contents| {
-        *tls.acceptor.write() = acceptor(&tls.files, found).map_err(Error::in_reload)?;
+        let config = acceptor(&tls.files, found).map_err(Error::in_reload)?;
+        *tls.acceptor.write() = tls.records.for_server(config);
         Ok(())
     };
     let read = move || read(&files).map_err(Error::in_reload);
@@ -62,11 +60,11 @@ fn read((chain, key): &Files) -> Result<Contents, Error> {
     Ok((read(chain)?, read(key)?))
 }
 
-fn acceptor((chain, key): &Files, pem: &Contents) -> Result<TlsAcceptor, Error> {
+fn acceptor((chain, key): &Files, pem: &Contents) -> Result<Arc<ServerConfig>, Error> {
     let certificates = certificates(&pem.0).map_err(|error| Error::in_file(chain, error))?;
     let secret = PrivateKeyDer::from_pem_slice(&pem.1).map_err(|it| Error::in_file(key, it))?;
     let provider = Arc::new(provider());
-    let config = rustls::ServerConfig::builder_with_provider(provider)
+    let config = ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()
         .and_then(|config| config.with_no_client_auth().with_single_cert(certificates, secret));
     let mut config = config.map_err(|error| Error::in_file(chain, error))?;
@@ -74,7 +72,7 @@ fn acceptor((chain, key): &Files, pem: &Contents) -> Result<TlsAcceptor, Error> 
     // kernel would answer them with a reset, and throw away what it had yet to send.
     config.send_tls13_tickets = 0;
     config.ignore_client_order = true;
-    Ok(Arc::new(config).into())
+    Ok(Arc::new(config))
 }
 
 /// AES-128 comes first, since it is the fastest.

@@ -10,7 +10,7 @@ use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{
     ConnectionState, EncodeError, EncodeTlsData, UnbufferedConnectionCommon, UnbufferedStatus,
 };
-use rustls::{ClientConfig, CommonState, Error, ServerConfig};
+use rustls::{ClientConfig, CommonState, Error, ProtocolVersion, ServerConfig};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::records::{Delegated, HEADER_SIZE, InPlace, RecordLayer, Records, invalid};
@@ -59,7 +59,8 @@ pub async fn accept(
     let mut tls = UnbufferedServerConnection::new(config).map_err(invalid)?;
     run(socket, &mut tls, process).await?;
     let (protocol, certificate) = learnt(&tls);
-    let records = if gives_keys {
+    // HTTPS may also be TLS 1.2, whose records only rustls has.
+    let records = if gives_keys && tls.protocol_version() == Some(ProtocolVersion::TLSv1_3) {
         let (keys, schedule) = tls.dangerous_into_kernel_connection().map_err(invalid)?;
         let layer = InPlace::new(Side::Server, keys, schedule).map_err(invalid)?;
         Records::new(RecordLayer::InPlace, layer)

@@ -2,7 +2,8 @@
 //!
 //! [`client_config`] and [`server_config`] make the settings, and [`Rotating`] makes settings whose
 //! certificates can be replaced. [`connect`] and [`accept`] run the handshake on a socket, and leave
-//! [`Records`], which encrypts and decrypts in the caller's buffers and does no I/O.
+//! [`Records`], which encrypts and decrypts in the caller's buffers and does no I/O. A [`Stream`]
+//! joins them to their socket again.
 //!
 //! rustls does the handshake, checks the certificates and derives every key. What happens to each
 //! record afterwards is the work of this crate or of rustls, as [`RecordLayer`] chooses.
@@ -12,6 +13,7 @@ mod dialect;
 mod handshake;
 mod records;
 mod rotating;
+mod stream;
 
 use std::sync::Arc;
 
@@ -29,8 +31,9 @@ pub use self::dialect::Dialect;
 pub use self::handshake::{Negotiated, accept, connect};
 #[cfg(fuzzing)]
 pub use self::records::forged::fuzz as fuzz_records;
-pub use self::records::{MAX_OVERHEAD, MAX_PLAINTEXT, Opened, RecordLayer, Records};
+pub use self::records::{MAX_OVERHEAD, MAX_PLAINTEXT, Opened, RECORDS_A_KEY, RecordLayer, Records};
 pub use self::rotating::Rotating;
+pub use self::stream::Stream;
 
 /// Why certificates or keys could not be used.
 #[derive(Debug, thiserror::Error)]

@@ -44,16 +44,20 @@ pub(super) fn config(
     Ok(text)
 }
 
-/// Raises a `node.memory` that would do for a budget, but cannot pay for the program too.
+/// Raises a `node.memory`, or a front's `memory`, that would do for a budget, but cannot pay for the program too.
 fn raise_memory(topology: &Topology, node: &Node, config: &mut Table) {
-    let front = config.clone().try_into::<keelhaul_s3::Host>().ok().and_then(|it| it.s3);
-    let least = front.map_or(least_memory(node.role), |it| it.least_node_memory());
-    let field = config.get_mut("node").and_then(|it| it.get_mut("memory"));
+    let (least, field) = if let Ok(front) = config.clone().try_into::<keelhaul_s3::ConfigFile>() {
+        (front.least_memory(), config.get_mut("memory"))
+    } else {
+        let front = config.clone().try_into::<keelhaul_s3::Host>().ok().and_then(|it| it.s3);
+        let least = front.map_or(least_memory(node.role), |it| it.least_node_memory());
+        (least, config.get_mut("node").and_then(|it| it.get_mut("memory")))
+    };
     if let Some(field) = field
         && let Ok(memory) = field.clone().try_into::<Size>()
         && (LEAST_MEANT_MEMORY..least).contains(&memory)
     {
-        if chosen_memory(topology, node).is_some() {
+        if node.role == Role::S3 || chosen_memory(topology, node).is_some() {
             note!("warning: {} gets {least}, since {memory} cannot pay for its program", node.name);
         }
         *field = format!("{}B", least.0).into();
@@ -86,7 +90,7 @@ fn check(node: &Node, text: &str) -> anyhow::Result<()> {
             config.node.pay_for_program(node.role)?;
             config.check()?;
         }
-        Role::S3 => drop(config::parse::<keelhaul_s3::ConfigFile>(text, name, &[])?),
+        Role::S3 => config::parse::<keelhaul_s3::ConfigFile>(text, name, &[])?.check()?,
         Role::Mirror => {
             let config: keelhaul_mirror::ConfigFile = config::parse(text, name, &[])?;
             let names_other = *config.source_config != *config.dest_config;

@@ -147,6 +147,19 @@ impl Download {
         }))
     }
 
+    /// Like [`into_stream`](Self::into_stream), a block at a time. A whole block is not copied: its
+    /// memory leaves the budget instead.
+    pub fn into_blocks(self) -> impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static {
+        Box::pin(stream::try_unfold(Box::new(self), |mut download| async move {
+            let Some(chunk) = download.next().await? else { return Ok(None) };
+            let bytes = match chunk.len() {
+                BLOCK_SIZE => Bytes::from_owner(chunk.block.share()),
+                _ => Bytes::copy_from_slice(&chunk),
+            };
+            Ok(Some((bytes, download)))
+        }))
+    }
+
     /// The remaining bytes as a reader.
     pub fn into_reader(self) -> impl AsyncBufRead + Send + Unpin + 'static {
         reader_of(self.into_stream())

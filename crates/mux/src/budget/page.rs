@@ -79,6 +79,12 @@ impl Deref for SharedBlock {
     }
 }
 
+impl AsRef<[u8]> for SharedBlock {
+    fn as_ref(&self) -> &[u8] {
+        self
+    }
+}
+
 impl From<SharedBlock> for Buffer {
     fn from(block: SharedBlock) -> Self {
         block.buffer

@@ -24,7 +24,6 @@ use super::follow::Followed;
 use super::retention::retained_until;
 use super::version_id::{self, Target};
 use crate::access::{ByPrefixUrl, DOWNLOAD_OVERTIME};
-use crate::body::PIECE_BYTES;
 use crate::checksum::with_checksum;
 use crate::conditions::{Preconditions, Verdict};
 use crate::detail::{Detail, checksum_of};
@@ -91,11 +90,8 @@ pub(super) async fn get_object(
     // An error in mid-body closes the connection short of its Content-Length (P4.g).
     let lease = Arc::clone(&caller.client);
     let is_long = download.info().size > SMALL_BYTES;
-    let mut pieces = download
-        .into_pieces(PIECE_BYTES)
-        .map_err(io::Error::from)
-        .inspect(move |_| _ = &lease)
-        .boxed();
+    let mut pieces =
+        download.into_blocks().map_err(io::Error::from).inspect(move |_| _ = &lease).boxed();
     if let Some(url) = url.filter(|_| is_long) {
         pieces = url.until_revoked(pieces, DOWNLOAD_OVERTIME, io::Error::other);
     }

@@ -40,7 +40,7 @@ where
         loop {
             let UnbufferedStatus { discard, state } =
                 (self.process)(&mut self.connection, &mut self.incoming);
-            let mut is_done = false;
+            let mut outcome = None;
             match state? {
                 ConnectionState::ReadTraffic(mut traffic) => {
                     while let Some(record) = traffic.next_record().transpose()? {
@@ -52,12 +52,12 @@ where
                 }
                 ConnectionState::EncodeTlsData(data) => encode(data, &mut self.outgoing)?,
                 ConnectionState::TransmitTlsData(data) => data.done(),
-                ConnectionState::WriteTraffic(_) => is_done = true,
-                _ => return Err(Error::AlertReceived(AlertDescription::CloseNotify)),
+                ConnectionState::WriteTraffic(_) => outcome = Some(Ok(size)),
+                _ => outcome = Some(Err(Error::AlertReceived(AlertDescription::CloseNotify))),
             }
             self.incoming.drain(..discard);
-            if is_done {
-                return Ok(size);
+            if let Some(outcome) = outcome {
+                return outcome;
             }
         }
     }

@@ -48,6 +48,7 @@ impl InPlace {
 pub fn fuzz(mut input: &[u8]) {
     use super::Layer;
 
+    fuzz_stream(input);
     assert!(!matches!(pair()[0].open(&mut input.to_vec()), Ok(Some(_))));
     let [mut peer, mut us] = pair();
     while let [kind, length, rest @ ..] = input
@@ -65,4 +66,70 @@ pub fn fuzz(mut input: &[u8]) {
         }
         input = rest;
     }
+}
+
+/// Echoes such records through a [`Stream`](crate::Stream), whose socket and reads have the sizes
+/// that the first two bytes give. What comes back must be what the records hold, one by one.
+#[cfg(fuzzing)]
+fn fuzz_stream(input: &[u8]) {
+    use std::task::{Context, Waker};
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    use super::{Layer, RecordLayer, Records};
+
+    let [pipe, piece, input @ ..] = input else { return };
+    let ours = || pair().map(|it| Records::new(RecordLayer::InPlace, it));
+    let ([us, _], [mut model, _], [_, mut peer]) = (ours(), ours(), pair());
+    let (mut input, mut wire, mut expected) = (input, Vec::new(), Vec::new());
+    while let [kind, length, rest @ ..] = input
+        && let Some((content, rest)) = rest.split_at_checked(usize::from(*length))
+    {
+        // The type's highest bit asks for a long record.
+        let mut record = peer.forge(kind & 127, &content.repeat(if *kind > 127 { 64 } else { 1 }));
+        wire.extend_from_slice(&record);
+        if let Ok(Some(opened)) = model.open(&mut record) {
+            expected.extend_from_slice(&record[opened.plaintext]);
+        }
+        if let (super::in_place::HANDSHAKE, [super::in_place::KEY_UPDATE, ..]) = (*kind, content) {
+            peer.update_sending_key().expect("a key");
+        }
+        input = rest;
+    }
+    wire.extend_from_slice(input);
+    _ = model.open(&mut input.to_vec());
+
+    let (near, far) = tokio::io::duplex(1 + usize::from(*pipe).pow(2));
+    let (mut stream, (mut from, mut to)) = (crate::Stream::new(near, us), tokio::io::split(far));
+    let mut echoed = Vec::new();
+    {
+        let mut unread = &expected[..];
+        let echo = async move {
+            let mut buffer = vec![0; 1 + usize::from(*piece).pow(2)];
+            while let Ok(size @ 1..) = stream.read(&mut buffer).await {
+                assert_eq!(unread.split_off(..size), Some(&buffer[..size]));
+                _ = stream.write_all(&buffer[..size]).await;
+            }
+            assert!(unread.is_empty());
+            stream.shutdown().await.expect("the peer reads on");
+        };
+        let send = async { (to.write_all(&wire).await, to.shutdown().await) };
+        let mut all =
+            std::pin::pin!(async { tokio::join!(echo, send, from.read_to_end(&mut echoed)) });
+        while all.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {}
+    }
+    let (mut rest, mut plaintext) = (&mut echoed[..], Vec::new());
+    let end = loop {
+        match peer.open(rest) {
+            Ok(Some(opened)) => {
+                plaintext.extend_from_slice(&rest[opened.plaintext]);
+                rest = &mut rest[opened.size..];
+            }
+            end => break end,
+        }
+    };
+    assert!(matches!(end, Err(Error::AlertReceived(_))));
+    // Nothing is written once a record has been refused, not even the echo of those just before it.
+    let is_cut = model.failure.is_some() && !model.has_peer_closed();
+    assert!(plaintext == expected || is_cut && expected.starts_with(&plaintext));
 }

@@ -16,8 +16,10 @@ use super::{HEADER_SIZE, Layer, MAX_PLAINTEXT, OVERHEAD, Opened};
 
 const MAX_CIPHERTEXT: usize = MAX_PLAINTEXT + 256;
 
-/// AES-GCM is good for 2^24.5 full records under one key (section 5.5).
-pub(super) const RECORDS_A_KEY: u64 = 1 << 23;
+/// 96 GiB at most. AES-GCM is good for 2^24.5 full records under one key (section 5.5), but from 128 GiB on,
+/// Java asks for a new key with each record until it comes, which would be refused as a flood. So would the
+/// answers to 32 changes in one download, so they must not be frequent.
+pub const RECORDS_A_KEY: u64 = 3 << 21;
 
 /// Types of content.
 pub(super) const ALERT: u8 = 21;

@@ -8,6 +8,8 @@ mod delegated;
 pub(crate) mod forged;
 mod in_place;
 #[cfg(test)]
+mod stream_tests;
+#[cfg(test)]
 mod tests;
 
 use std::any::Any;
@@ -20,6 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::delegated::Delegated;
 pub(crate) use self::in_place::InPlace;
+pub use self::in_place::RECORDS_A_KEY;
 
 pub(crate) const HEADER_SIZE: usize = 5;
 const TAG_SIZE: usize = 16;
@@ -106,7 +109,9 @@ impl Records {
     /// Writes `plaintext`, of at most [`MAX_PLAINTEXT`] bytes, as one record at the front of `out`,
     /// and returns how much it wrote. `out` must be longer by [`MAX_OVERHEAD`].
     pub fn seal(&mut self, plaintext: &[u8], out: &mut [u8]) -> io::Result<usize> {
-        self.check()?;
+        if !self.has_peer_closed() {
+            self.check()?;
+        }
         self.layer.seal(plaintext, out).map_err(invalid)
     }
 
@@ -123,6 +128,11 @@ impl Records {
     /// Whether a record of the peer's has been refused.
     pub fn has_refused(&self) -> bool {
         self.failure.as_deref().is_some_and(|error| !matches!(error, Error::AlertReceived(_)))
+    }
+
+    /// Whether the peer has sent `close_notify`, which ends only its own direction (section 6.1).
+    pub(crate) fn has_peer_closed(&self) -> bool {
+        matches!(self.failure.as_deref(), Some(Error::AlertReceived(AlertDescription::CloseNotify)))
     }
 
     /// The last bytes to send: the alert that says why a record [was refused](Self::has_refused),

@@ -12,14 +12,14 @@ use super::in_place::{
 use super::*;
 use crate::{Identity, Trust};
 
-const LAYERS: [RecordLayer; 2] = [RecordLayer::InPlace, RecordLayer::Rustls];
-const UPDATE: [u8; 5] = [KEY_UPDATE, 0, 0, 1, 0];
+pub(super) const LAYERS: [RecordLayer; 2] = [RecordLayer::InPlace, RecordLayer::Rustls];
+pub(super) const UPDATE: [u8; 5] = [KEY_UPDATE, 0, 0, 1, 0];
 
 /// A lifetime, a salt for the age, no nonce, one byte of ticket and no extensions.
 const TICKET: [u8; 18] = [NEW_SESSION_TICKET, 0, 0, 14, 0, 0, 0, 9, 0, 0, 0, 0, 0, 0, 1, 7, 0, 0];
 
 /// Our end of a real session, on `side`, and a peer that can forge records.
-fn connected(layer: RecordLayer, side: Side) -> (Records, InPlace) {
+pub(super) fn connected(layer: RecordLayer, side: Side) -> (Records, InPlace) {
     let own = rcgen::generate_simple_self_signed(["test".to_owned()]).unwrap();
     let (pem, key) = (own.cert.pem(), own.signing_key.serialize_pem());
     let identity = Identity::from_pem(pem.as_bytes(), key.as_bytes()).unwrap();
@@ -64,7 +64,7 @@ fn open(records: &mut Records, bytes: Vec<u8>) -> io::Result<Vec<u8>> {
     open_with(|bytes| records.open(bytes), bytes)
 }
 
-fn peer_opens(peer: &mut InPlace, bytes: Vec<u8>) -> io::Result<Vec<u8>> {
+pub(super) fn peer_opens(peer: &mut InPlace, bytes: Vec<u8>) -> io::Result<Vec<u8>> {
     open_with(|bytes| peer.open(bytes).map_err(invalid), bytes)
 }
 
