@@ -161,6 +161,7 @@
 - [A read that the page cache can serve stays on its thread](cached-reads.md). Handing it to another thread cost over three times as much.
 - [Small requests between servers are plain calls](calls-on-lines.md). Streams were only a tenth of a small operation's cost.
 - [A gateway keeps its shard busy, and sends it fewer batches of commands](catalog-round-trips.md). Small gets had slowed down by waiting for the catalog. About a third of the loss is back.
+- [Fetching a block ahead of the cipher, and other changes that did not widen a connection](cold-blocks.md). Both ends of a connection wait for other cores' caches.
 - [We did not halve the cost of a small operation, and kept its hops](cost-of-small-operations.md). Every aim was missed, and this says why.
 - [A cell's first read goes past the page cache](direct-reads.md). Bringing a cell into the page cache cost three times as much as reading it.
 - [A large download is a few long ranges, and the disk writes behind them](downloads-in-ranges.md). Short ranges would lose a version that is replaced meanwhile.
@@ -330,6 +331,7 @@
 - [A front's gauge showed more connections than its limit](bugs/front-counts-a-connection-too-many.md).
 - [A front stalled at a gateway with a lower `max_streams`](bugs/front-counts-on-128-streams.md).
 - [The front closed connections that had work, and kept those whose viewers had left](bugs/front-ends-the-wrong-connections.md).
+- [A separate S3 front was larger than its `memory`](bugs/front-was-larger-than-its-memory.md).
 - [A full gateway ended follows, and lost the versions of downloads](bugs/full-gateway-ends-follows-and-pins.md).
 - [A full gateway ended uploads that were under way](bugs/full-gateway-ends-long-uploads.md).
 - [A full gateway refused a large file after its last byte](bugs/full-gateway-refuses-a-completion.md).

@@ -1,11 +1,10 @@
 # HTTPS uses our own TLS records, and encrypts blocks out of their pages
 
-This is about [work that has not landed](unlanded-speed-work.md).
-
 The S3 front's HTTPS runs on [the record layer of the native port](tls-records.md), and a download's blocks reach it with no
 copy. Popular gets of 4 MiB are about 1.5 times as fast, and a stalled download costs a quarter less.
 
-**Status:** not in the product. `tls_records = "rustls"` applies to HTTPS too. Puts gained nothing, and [small gets](#small-gets) are still slower than at `ef32bf44`.
+**Status:** in force. `tls_records = "rustls"` applies to HTTPS too, and TLS 1.2, which the front has taken since these figures, always has rustls's records.
+An answer gives hyper no more while a write waits, so a stalled download holds one write and not two. Puts gained nothing, and [small gets](#small-gets) are still slower than at `ef32bf44`.
 
 ## What it gains
 
@@ -43,7 +42,7 @@ the handshake. What is new is that a front is more often on the internet, and th
 
 Java asks after 2^37 bytes under one key, and again with each record until the key comes. hyper reads nothing while it answers, so the requests
 pile up. With Java's limit lowered to 2^19, a download failed on tokio-rustls and on our layer alike. We replaced a key after 2^23 full records, which is just
-Java's limit, and now do so after 2^22. No connection of that length was run.
+Java's limit, and now do so after three quarters of that. No connection of that length was run.
 
 The stream has no `unsafe` and makes no nonce. The `tls` fuzz target echoes forged records through it, and passed 112,000 inputs in 40 s.
 Unlike the records, it has had no second reader.

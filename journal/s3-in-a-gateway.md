@@ -95,6 +95,6 @@ idle VM, in MB/s:
 | ... with 256 KiB in buffers and unsent | 4,007, 4,701, 3,748 | |
 
 Together the two make popular gets 1.46 times as fast, which would pass their target. Their shares of that
-were not measured. The price is that strangers' HTTPS meets our record layer, and not a library's. They are kept in [a patch](patches/https-own-records.patch).
+were not measured. The price is that strangers' HTTPS meets our record layer, and not a library's. They [landed later](https-records.md).
 
 **Topic:** Clients and the S3 front. One hop of TLS fewer for each byte.

@@ -79,8 +79,7 @@ certificates and no key schedule, but a mistake in a nonce or a bound would be s
 - Unit tests flip every bit of a record, replay and reorder records, and send what the standard
   forbids. A fuzz target plays a peer that has the keys.
 
-A record that is refused is answered with the alert that the standard names. The S3 front uses
-rustls throughout.
+A record that is refused is answered with the alert that the standard names. The S3 front [uses these records too](https-records.md).
 
 ## What a second reader found
 

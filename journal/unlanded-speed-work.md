@@ -4,7 +4,7 @@ A batch of work on `195dfb0a` was refused, because [a test failed by chance](bug
 product while bugs that lose data are open. [The patch](patches/unlanded-speed-work.patch) has all of its code, and applies to `195dfb0a`.
 
 **Status:** not applied. Some of its bug fixes have been taken singly, and have their own entries. The share of
-the cores for live flushes is now in the product. Its records for HTTPS no longer fit as they are, since the front now takes TLS 1.2 and our records do not.
+the cores for live flushes is now in the product. So are its records for HTTPS.
 
 | What it has | Record |
 |---|---|
