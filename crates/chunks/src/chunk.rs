@@ -1,11 +1,12 @@
 //! Writing one chunk: whole, if all its blocks are at hand, or else as they come.
 
+use std::future::poll_fn;
 use std::mem;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32};
-use std::task::Context;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
@@ -18,7 +19,9 @@ use keelhaul_model::chunk::{
 use keelhaul_model::cluster::Group;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
-use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, GroupId, NameHash, NodeId, Priority};
+use keelhaul_model::{
+    BLOCK_SIZE, Epoch, Error, ErrorKind, GroupId, NameHash, NodeId, Priority, now_ms,
+};
 use keelhaul_mux::{Block, Lease};
 use keelhaul_queue::{RequestContext, overloaded};
 use parking_lot::Mutex;
@@ -31,6 +34,7 @@ use crate::held_back::await_held_back;
 use crate::node::{Node, recent_latency};
 use crate::patience::Patience;
 use crate::quorum::SealRule;
+use crate::round::wait_for_round;
 use crate::scope::RequestScope;
 use crate::timers::{DEAD_AFTER, POLL, STALL};
 use crate::topology::Topology;
@@ -39,6 +43,9 @@ const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 
 /// Enough appends in flight to keep a link busy. Beyond that, blocks wait and make larger ones.
 const MAX_APPENDS: usize = 4;
+
+/// The same for a coded chunk, whose appends are of one cell, and so a quarter as long.
+const MAX_STRIPES: usize = 8;
 
 /// While an append is in flight, fewer blocks than this wait for company. So the further behind
 /// storage is, the larger its requests are, and an idle stream's blocks still leave at once.
@@ -333,7 +340,8 @@ impl OpenChunk {
 
     /// How many blocks the next append may have.
     pub(crate) fn room(&self) -> u32 {
-        if self.is_due() || self.copies.in_flight() >= MAX_APPENDS {
+        let most = if self.pieces.is_some() { MAX_STRIPES } else { MAX_APPENDS };
+        if self.is_due() || self.copies.in_flight() >= most {
             return 0;
         }
         let in_request = MAX_TRANSFER_BLOCKS - self.held.len() as u32;
@@ -377,6 +385,8 @@ impl OpenChunk {
         let stripe_bytes = stripe_blocks(self.scheme()) * BLOCK_BYTES;
         assert!(before.is_multiple_of(stripe_bytes), "nothing can follow a short stripe");
         grow(&mut self.chunk, &blocks);
+        // Those that wait for a round would all leave in one burst.
+        let is_sealed_next = is_last && self.wait_for_round().is_none();
         let coded = CodedChunk::new(self.chunk).zip(self.pieces.as_mut());
         let (coded, pieces) = coded.expect("only a coded chunk is given stripes");
         let mut cells = pieces.add(&coded, blocks, lease);
@@ -384,7 +394,7 @@ impl OpenChunk {
         shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
         let is_quick =
             |node: &Arc<Node>| recent_latency(&node.seals).is_some_and(|it| it < QUICK_SEAL);
-        if is_last && self.copies.in_flight() == 0 && self.nodes.iter().all(is_quick) {
+        if is_sealed_next && self.copies.in_flight() == 0 && self.nodes.iter().all(is_quick) {
             pieces.last = Some(Arc::new((cells, reservation)));
             return;
         }
@@ -453,6 +463,9 @@ impl OpenChunk {
     /// Makes the chunk durable. Each replica is sent the seal when it has answered its appends.
     pub(crate) async fn seal(mut self) -> Result<Chunk, Error> {
         self.send_held();
+        if let Some(wait) = self.wait_for_round() {
+            Box::pin(self.drive_for(wait)).await?;
+        }
         let storage = &self.destination.storage;
         // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
         let lag = self.copies.lag(storage.shared.config.replica_lag);
@@ -490,6 +503,25 @@ impl OpenChunk {
         }
         self.sealed = true;
         Ok(self.chunk)
+    }
+
+    fn wait_for_round(&self) -> Option<Duration> {
+        let bytes = self.chunk.origin + u64::from(self.chunk.size);
+        wait_for_round(self.destination.upload.id.started_ms, bytes, now_ms())
+            .filter(|_| self.pieces.is_some())
+    }
+
+    /// It stops early if a node is lost, since that leaves none to spare.
+    async fn drive_for(&mut self, wait: Duration) -> Result<(), Error> {
+        let mut timer = pin!(sleep(wait));
+        poll_fn(|context| {
+            self.drive(|| false, context)?;
+            match self.copies.is_degraded() {
+                true => Poll::Ready(Ok(())),
+                false => timer.as_mut().poll(context).map(Ok),
+            }
+        })
+        .await
     }
 
     /// The request that seals a node's copy or piece. There is none for a node that has lost the

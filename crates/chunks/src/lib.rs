@@ -28,6 +28,7 @@ mod quorum;
 mod read;
 mod read_ahead;
 mod reader;
+mod round;
 mod scope;
 mod timers;
 mod topology;
