@@ -178,6 +178,7 @@
 - [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.
 - [A gateway reads a popular chunk once, in memory that it only borrows](popular-chunks.md). A hit costs the servers under half as much as a miss.
 - [The thread that has synced writes the replies](replies-after-a-sync.md). It saves waking another thread.
+- [Slow uploads seal in rounds, and a fast one keeps eight stripes in flight](seals-in-rounds.md). Each slow upload paid for thirteen syncs of its own.
 - [A catalog member gives Raft one thread, clients a pool, and its log's syncs another](shard-threads.md). It had the highest peak, and keeps heartbeats away from the disk.
 - [Polling, gathered requests and a commit beside the bytes were not kept](small-path-that-lost.md). Three ways to shorten a small operation, and why none is in the product.
 - [A task runs on the thread that woke it](tasks-run-where-woken.md). Waking threads is most of a small operation's cost.
