@@ -119,6 +119,7 @@
 
 - [A bucket's size is added up by the audit, and not counted at each put](bucket-usage.md). A counter would be one more key in every put.
 - [Each machine is given a bundle with only its own files](bundles.md). A thousand machines should not each hold a list of a thousand.
+- [A cluster has one level, which rises in two steps](cluster-levels.md).
 - [A node's connections to other nodes may take only half of its memory](connections-in-the-budget.md). With 500 nodes they had taken all of the keeper's.
 - [Packages are made by one script, and tested under a real systemd](packages.md). The systemd units had never run.
 - [Revoked tokens are listed in the cluster map, and their connections are ended](revocation.md). No request then has to check its token.

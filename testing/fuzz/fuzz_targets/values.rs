@@ -1,4 +1,4 @@
-//! Any size, time, rate, address or name of a log's batch. What is taken prints as text that means the same.
+//! Any size, time, rate, address, level, or name of a log's batch. What is taken prints as text that means the same.
 
 #![no_main]
 
@@ -27,4 +27,5 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
         assert_eq!(address::check(&format!("{text}:1")), Ok(()));
     }
     _ = address::check(text);
+    _ = keelhaul_mux::tls::Dialect::level_in(text.as_bytes());
 });

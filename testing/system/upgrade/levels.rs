@@ -217,4 +217,14 @@ fn p1_i_backups_and_the_archive_carry_over_to_the_next_level() {
     assert!(recovered.status.success(), "{recovered:?}");
     check(&cluster, &["before", "after"]);
     assert_eq!(cluster.admin_status()["level"], OWN + 1);
+
+    // A backup from before brings its level back, but not the older program.
+    let recovered = recover(1, &["--backup", &early]);
+    assert!(recovered.status.success(), "{recovered:?}");
+    check(&cluster, &["before"]);
+    cluster.wait_status("it says to finish again", |it| {
+        it["warnings"].to_string().contains("no going back")
+    });
+    cluster.wait_healthy();
+    assert_eq!(cluster.run(&FINISH), format!("the cluster is at level {}\n", OWN + 1));
 }

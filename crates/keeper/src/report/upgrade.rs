@@ -32,7 +32,13 @@ pub(super) fn add_to(report: &mut Report, map: &ClusterMap) {
         is_finishing,
         obstacles: obstacles.unwrap_or_default(),
     };
+    let floor =
+        report.nodes.iter().filter_map(|it| Some(it.program.as_ref()?.floor)).fold(0, u32::max);
     let advice = match (is_finishing, &report.upgrade.obstacles[..]) {
+        // The map is from a backup, or a root that has lost writes.
+        (false, _) if floor > report.level => {
+            "there is no going back, so run `keelhaul admin upgrade finish` again".to_owned()
+        }
         (false, _) => "end it with `keelhaul admin upgrade finish`, or go back".to_owned(),
         (true, []) => return,
         (true, obstacles) => {
