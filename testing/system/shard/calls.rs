@@ -9,6 +9,7 @@ use keelhaul_catalog::transport::remote::protocol::{self, Operation, Request, St
 use keelhaul_catalog::transport::{
     AttemptContext, Fault, Proof, Query, Remote, ShardClient, ShardSet,
 };
+use keelhaul_model::level::{self, Formats};
 use keelhaul_mux::{Budget, Connection, Credit, Dialer, Open, tls};
 use keelhaul_node::{Pem, Role};
 use prost::Message;
@@ -23,7 +24,7 @@ pub(crate) type Rows = BTreeMap<Bytes, Bytes>;
 const ATTEMPT: Duration = Duration::from_secs(2);
 
 /// The first byte of a command, and two answers, as the catalog encodes them.
-const FORMAT: u8 = 5;
+const FORMAT: u8 = Formats::at(level::OWN).catalog;
 const DONE: &[u8] = &[FORMAT, 0x0a, 0];
 const DECLINED: &[u8] = &[FORMAT, 0x12, 0];
 
