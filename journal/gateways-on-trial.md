@@ -45,5 +45,7 @@ In the simulator, every upload now ends within 1.2 s of its start, with a client
   waiting for its own queue is now tried only if it has already lost.
 - That a lost trial could always move an upload. Behind a deep queue of its own blocks, the trial loses to one on an idle connection, and the upload would begin again for ever. Go's test of a slow link showed that. One stays while its
   pings are late and its gateway is being heard.
+- That any lost trial should move an upload that stands still. On a machine with ten times as many threads as cores, a test's upload left a sound gateway. A trial, unlike a call, is not cancelled when it loses, so
+  it can show more: it must also fail, or have no answer for 450 ms.
 
 **Topic:** Failure, repair and collection. One rule judges gateways, and pings and their own word only raise the doubt.

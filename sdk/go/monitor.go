@@ -16,6 +16,8 @@ import (
 const (
 	lateLag      = hedge.LeastDelay / 2
 	compareEvery = time.Minute
+	// An upload that has stood still for doubtAfter has its gateway tried.
+	doubtAfter = 250 * time.Millisecond
 )
 
 const (
@@ -61,8 +63,7 @@ func (p *pool) lookForDoubt(now time.Time) {
 			c.Probe()
 		}
 		c.judge(now)
-		// A trial that begins now is decided by the time that the upload is late.
-		if bucket, name, isStuck := c.StuckUpload(answerTime - hedge.LeastDelay); isStuck && c.status == good {
+		if bucket, name, isStuck := c.StuckUpload(doubtAfter); isStuck && !c.holdsCalls() {
 			if !c.trickles() {
 				p.doubt(c, &pb.Trial{Bucket: bucket, Name: name}, now)
 			}

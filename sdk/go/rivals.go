@@ -107,12 +107,14 @@ func (p *pool) hasOwnQueue(c *connection) bool {
 }
 
 // wasOutrun notes that an attempt at g has lost a race by far.
-func (p *pool) wasOutrun(g *gateway) {
+func (p *pool) wasOutrun(g *gateway) { p.blame(g, true) }
+
+func (p *pool) blame(g *gateway, isUnanswered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, c := range p.open {
 		if c.gateway == g {
-			c.record.WasOutrun(time.Now())
+			c.record.WasOutrun(isUnanswered, time.Now())
 			c.judge(time.Now())
 		}
 	}
@@ -120,6 +122,9 @@ func (p *pool) wasOutrun(g *gateway) {
 
 // isInTrouble reports whether there is lately some sign that its gateway cannot serve.
 func (c *connection) isInTrouble() bool { return c.status != good }
+
+// holdsCalls reports whether what stands still on it would probably move on another.
+func (c *connection) holdsCalls() bool { return c.status >= cutOff || c.record.HoldsCalls(time.Now()) }
 
 // lags reports whether its latest ping has met a queue.
 func (c *connection) lags() bool {
@@ -137,10 +142,10 @@ func (c *connection) trickles() bool {
 // moveStuckUploads takes from c the uploads that stand still, if its gateway has lost a race and another has not.
 // They cannot race themselves, and a slow disk stops them on any gateway.
 func (p *pool) moveStuckUploads(c *connection) {
-	if _, _, isStuck := c.StuckUpload(answerTime); !isStuck || !c.isInTrouble() || c.trickles() {
+	if _, _, isStuck := c.StuckUpload(answerTime); !isStuck || !c.holdsCalls() || c.trickles() {
 		return
 	}
-	if other, elsewhere := p.forRival([]*gateway{c.gateway}, false); other != nil && !other.isInTrouble() {
+	if other, elsewhere := p.forRival([]*gateway{c.gateway}, false); other != nil && !other.holdsCalls() {
 		c.GiveUpStuckUploads(p.hedges.Patience(hedge.Transfer, elsewhere), p.hedges.TrySpend)
 	}
 }

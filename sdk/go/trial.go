@@ -14,8 +14,12 @@ import (
 // A gateway is judged by one rule: it has lost a race (O-80). Whatever casts doubt on it starts a trial, which
 // is a small call that is hedged like any other (O-81). This follows crates/client/src/pool/trial.rs.
 
-// longestTrial is how long a trial is given, beyond its link's slack.
-const longestTrial = 2 * answerTime
+const (
+	// longestTrial is how long a trial is given, beyond its link's slack.
+	longestTrial = 2 * answerTime
+	// One that has been outrun counts as unanswered after this long, which moves the uploads that stand still.
+	unansweredAfter = 450 * time.Millisecond
+)
 
 // showing is what one gateway's answer to a trial shows.
 type showing int
@@ -80,10 +84,15 @@ func (p *pool) race(c *connection, subject *pb.Trial) health.Verdict {
 		case <-later:
 		}
 	}
-	p.wasOutrun(c.gateway)
+	p.blame(c.gateway, false)
 	p.hedges.Refund()
-	if own != cannotServe {
-		own = <-ownAnswer
+	if own == cannotServe {
+		p.blame(c.gateway, true)
+	} else {
+		late := time.AfterFunc(unansweredAfter-time.Since(since), func() { p.blame(c.gateway, true) })
+		if own = <-ownAnswer; own != cannotServe {
+			late.Stop()
+		}
 	}
 	if own == cannotServe || (own == unanswered && !c.lags()) {
 		return health.Failed

@@ -62,6 +62,11 @@ impl Link {
         !self.is_good()
     }
 
+    /// Whether what stands still on it would probably move on another.
+    pub(crate) fn holds_calls(&self) -> bool {
+        self.status() >= Status::CutOff || self.record.lock().holds_calls(Instant::now())
+    }
+
     /// Whether its latest ping has met a queue.
     pub(super) fn lags(&self) -> bool {
         self.connection.lag(ANSWER_TIME).is_some_and(|it| it >= QUEUE_LAG)

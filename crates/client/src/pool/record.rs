@@ -40,6 +40,7 @@ pub(super) enum Verdict {
 #[derive(Default)]
 pub(super) struct Record {
     outrun_at: Option<Instant>,
+    unanswered_at: Option<Instant>,
     /// When an unbroken run of lost trials began, and the status that it has earned.
     losing: Option<(Instant, Status)>,
     wanted: Option<Trial>,
@@ -59,8 +60,15 @@ impl Record {
         }
     }
 
-    pub(super) fn was_outrun(&mut self, now: Instant) {
+    /// The attempt that has lost `is_unanswered` if it has been given up, or has had long enough.
+    pub(super) fn was_outrun(&mut self, is_unanswered: bool, now: Instant) {
         self.outrun_at = Some(now);
+        self.unanswered_at = is_unanswered.then_some(now).or(self.unanswered_at);
+    }
+
+    /// Whether the gateway has lately left a call unanswered that another has answered.
+    pub(super) fn holds_calls(&self, now: Instant) -> bool {
+        self.unanswered_at.is_some_and(|at| now < at + SETTLE_TIME)
     }
 
     /// Says whether a trial is now due. One about a name goes before one about none.

@@ -53,8 +53,12 @@ impl Pool {
 
     /// An attempt at `gateway` has lost a race by far.
     pub(crate) fn was_outrun(&self, gateway: &str) {
+        self.blame(gateway, true);
+    }
+
+    pub(super) fn blame(&self, gateway: &str, is_unanswered: bool) {
         for link in self.all_links().iter().filter(|it| *it.gateway == *gateway) {
-            link.record.lock().was_outrun(Instant::now());
+            link.record.lock().was_outrun(is_unanswered, Instant::now());
             self.judge(link);
         }
     }

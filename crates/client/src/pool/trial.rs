@@ -27,6 +27,10 @@ use crate::timing::ANSWER_TIME;
 /// A trial is given this long, beyond its link's slack.
 const LONGEST: Duration = ANSWER_TIME.saturating_mul(2);
 
+/// One that has been outrun counts as unanswered after this long. Less moves uploads sooner, and also off a
+/// gateway that has only waited for its cores.
+const UNANSWERED_AFTER: Duration = Duration::from_millis(450);
+
 pub(super) async fn run(pool: Arc<Pool>) {
     let mut trials = FuturesUnordered::new();
     loop {
@@ -85,8 +89,12 @@ impl Pool {
                 return Verdict::Cleared;
             },
         }
-        self.was_outrun(&link.gateway);
+        self.blame(&link.gateway, false);
         self.hedges.refund();
+        _ = timeout_at(since + UNANSWERED_AFTER, own.as_mut()).await;
+        if own.as_mut().output_mut().is_none_or(|it| *it == Some(false)) {
+            self.blame(&link.gateway, true);
+        }
         _ = timeout_at(since + time, own.as_mut()).await;
         match own.take_output() {
             Some(Some(false)) => Verdict::Failed,

@@ -4,6 +4,8 @@
 //! it has sent since that. A slow disk or a full queue stops it too, on any gateway. So it has its gateway
 //! tried, with a small call about its name (O-81).
 
+use std::time::Duration;
+
 use keelhaul_model::object::{Trial, request};
 use tokio::time::{Instant, sleep};
 
@@ -11,8 +13,11 @@ use super::send::Resumption;
 use crate::Client;
 use crate::error::Fault;
 use crate::exchange::Exchange;
-use crate::hedge::{LEAST_DELAY, Step, Waiter};
-use crate::timing::{ANSWER_TIME, POLL_PERIOD};
+use crate::hedge::{Step, Waiter};
+use crate::timing::POLL_PERIOD;
+
+/// With this and the trial's own time, an upload leaves within a second.
+const DOUBT_AFTER: Duration = Duration::from_millis(250);
 
 const LEFT: &str = "it stood still on a gateway that is in trouble";
 
@@ -43,15 +48,14 @@ async fn until_stuck(client: &Client, upload: Resumption<'_>, exchange: &Exchang
         if std::mem::replace(&mut queued, exchange.stream.queued()) > queued {
             since = Instant::now();
         }
-        // A trial that begins now is decided by the time that the upload is late.
-        if since.elapsed() + LEAST_DELAY < ANSWER_TIME || link.trickles() {
+        if since.elapsed() < DOUBT_AFTER || link.trickles() {
             continue;
         }
         let waiter = Waiter { pool, step: Step::Transfer, since, gateways };
-        if !link.is_in_trouble() {
+        if !link.holds_calls() {
             pool.doubt(&link, subject);
         } else if !exchange.waits_its_turn(pool)
-            && waiter.if_late(|other| (!other.is_in_trouble()).then_some(())).is_some()
+            && waiter.if_late(|other| (!other.holds_calls()).then_some(())).is_some()
         {
             return;
         }

@@ -31,12 +31,13 @@ const (
 
 // Record is what races and trials have shown of one connection's gateway. It is not safe for concurrent use.
 type Record struct {
-	outrunAt    time.Time
-	losingSince time.Time // zero unless it has lost its latest trial
-	earned      Status    // by that run of losses
-	isOnTrial   bool
-	restsFrom   time.Time
-	rest        time.Duration
+	outrunAt     time.Time
+	unansweredAt time.Time
+	losingSince  time.Time // zero unless it has lost its latest trial
+	earned       Status    // by that run of losses
+	isOnTrial    bool
+	restsFrom    time.Time
+	rest         time.Duration
 }
 
 // Status is never Silent.
@@ -50,8 +51,16 @@ func (r *Record) Status(now time.Time) Status {
 	return Good
 }
 
-// WasOutrun notes that an attempt at the gateway has lost a race by far.
-func (r *Record) WasOutrun(now time.Time) { r.outrunAt = now }
+// WasOutrun notes that an attempt at the gateway has lost a race by far. It is unanswered if it has been given
+// up, or has had long enough.
+func (r *Record) WasOutrun(isUnanswered bool, now time.Time) {
+	if r.outrunAt = now; isUnanswered {
+		r.unansweredAt = now
+	}
+}
+
+// HoldsCalls reports whether the gateway has lately left a call unanswered that another has answered.
+func (r *Record) HoldsCalls(now time.Time) bool { return now.Sub(r.unansweredAt) < settleTime }
 
 // BeginTrial reports whether a trial may begin now. If so, EndTrial must follow.
 func (r *Record) BeginTrial(now time.Time) bool {
