@@ -373,7 +373,8 @@ impl OpenChunk {
     /// `reservation` is kept until the nodes have answered.
     ///
     /// The cells of one that `is_last` go with the seals, which saves a request to each node. That keeps their
-    /// memory until the sync, so it is done only where syncs are quick.
+    /// memory until the sync, so it is done only where syncs are quick. Nor is it where they would wait at our
+    /// pacer, for longer on one link than on the next: the keeper would repair the last piece.
     pub(crate) fn append_stripe(
         &mut self,
         blocks: Vec<Block>,
@@ -392,8 +393,9 @@ impl OpenChunk {
         let mut cells = pieces.add(&coded, blocks, lease);
         let StorageClient { shared, scope, .. } = &self.destination.storage;
         shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
-        let is_quick =
-            |node: &Arc<Node>| recent_latency(&node.seals).is_some_and(|it| it < QUICK_SEAL);
+        let is_quick = |node: &Arc<Node>| {
+            recent_latency(&node.seals).is_some_and(|it| it < QUICK_SEAL) && !node.is_held_back()
+        };
         if is_sealed_next && self.copies.in_flight() == 0 && self.nodes.iter().all(is_quick) {
             pieces.last = Some(Arc::new((cells, reservation)));
             return;
