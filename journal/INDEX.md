@@ -871,6 +871,7 @@
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
 - [The pacer and the hedges on sixteen machines](runs/sixteen-machines.md). The pacer took a real network's jitter for a queue.
 - [The archive meets every suite](runs/the-archive-meets-every-suite.md). Run every suite before a change of format lands, not after.
+- [Three trials of the pacer's reserve on sixteen machines](runs/the-reserve-on-sixteen-machines.md). On a network of tunnels, delay varies as much as its mean at every load.
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
 - [Two mutants that the simulator had stopped noticing](runs/two-surviving-mutants.md).
 

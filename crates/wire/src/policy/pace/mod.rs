@@ -232,7 +232,7 @@ impl Pacer {
             let (way, watch, at) = self.parts(direction, now);
             if let Some(way) = way {
                 watch.sampled_at = now;
-                way.on_delay(delay, both.unwrap_or(2.0 * delay), by_kernel);
+                way.on_delay(delay, both, by_kernel);
                 continue;
             }
             let (over, span, samples) = STANDING;

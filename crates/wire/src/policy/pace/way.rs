@@ -20,6 +20,10 @@ const APART_FOR: f64 = 1.0;
 /// crowd's, that window is the narrower.
 const OWN_BLOCKS: f64 = 0.7;
 
+/// A peer that sends no times may be busy, and that looks just like a queue. So its host is taken to be this slow
+/// at least, and to stall as much as any.
+const UNSEEN_HOST: f64 = 0.005;
+
 /// What a [`Way`] needs of its connection.
 pub(super) struct Setting<'a> {
     pub(super) crowds: &'a Crowds,
@@ -53,8 +57,8 @@ pub(super) struct Way {
     pub(super) lane: Lane,
     /// The latest that has been measured. Until there is one, it only follows the crowd.
     pub(super) delay: Option<f64>,
-    /// The same of both directions together.
-    both: f64,
+    /// The same of both directions together, if the peer sends times.
+    both: Option<f64>,
     usual: Usual,
     /// Whether it meets the crowd's queue, and so takes turns in its window.
     is_member: bool,
@@ -98,7 +102,7 @@ impl Way {
             class,
             lane,
             delay,
-            both: 0.0,
+            both: None,
             usual: Usual::default(),
             is_member: true,
             left_at: 0.0,
@@ -118,7 +122,7 @@ impl Way {
     /// A transit also counts a wait in the sender's kernel, as for a lost packet or a peer that does not read.
     /// TCP's round trip does not, and so bounds it. But that is an average, which lags when few blocks go, and
     /// on a short path so few never wait.
-    pub(super) fn on_delay(&mut self, delay: f64, both: f64, by_kernel: f64) {
+    pub(super) fn on_delay(&mut self, delay: f64, both: Option<f64>, by_kernel: f64) {
         self.both = both;
         self.delay = Some(match self.class {
             0 if self.lane.window <= WIDE => delay,
@@ -202,6 +206,10 @@ impl Way {
         let shared = blocks.min(self.leave.1);
         self.leave = (self.leave.0 - blocks, self.leave.1 - shared);
         self.lane.flight += blocks;
+        if self.lane.room() == 0 {
+            // A stream that has a whole window of credit does not ask for more.
+            self.lane.on_limited(now);
+        }
         self.flights.push_back(Flight { end, blocks, shared, at: now });
         // Timers are up to a millisecond late, which is made up for.
         self.next_at = self.next_at.max(now - 0.002) + f64::from(blocks) * self.spacing();
@@ -255,8 +263,13 @@ impl Way {
             _ if arrived == 0 => {}
             Some(delay) => {
                 let (base, since) = (at.base, at.now - self.lane.sampled_at);
-                let (usual, dip) = self.usual.compare([delay, self.both], since, self.lane.round);
-                let (blocks, unqueued, hosts) = (arrived, took - delay, took - self.both - base);
+                let both = self.both.unwrap_or(2.0 * delay);
+                let (usual, dip) = self.usual.compare([delay, both], since, self.lane.round);
+                let (unqueued, hosts) = match self.both {
+                    Some(_) => (took - delay, took - both - base),
+                    None => ((took - delay).max(base + UNSEEN_HOST), f64::INFINITY),
+                };
+                let blocks = arrived;
                 let sample = Sample { blocks, took, delay, base, unqueued, hosts, usual, dip };
                 self.adjust(sample, &mut crowd, at.now);
             }

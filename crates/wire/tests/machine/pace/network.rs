@@ -28,6 +28,8 @@ pub(super) struct Path {
     /// What the peer adds to the transit of the bulk.
     pub(super) lie: f64,
     pub(super) sends_times: bool,
+    /// How late the peer acknowledges, which lengthens TCP's round trip.
+    pub(super) late_acks: f64,
     /// What TCP would keep in flight. With no `pacer`, that is the only limit.
     pub(super) tcp_window: u32,
     pub(super) has_pacer: bool,
@@ -118,6 +120,7 @@ pub(super) const NEAR: Path = Path {
     clock: (0.0, 0.0),
     lie: 0.0,
     sends_times: true,
+    late_acks: 0.0,
     tcp_window: 32,
     has_pacer: true,
     jitter: (0.0, 0.0),
@@ -318,7 +321,7 @@ impl Network {
             return;
         }
         if it.pacer.wants_kernel(now) {
-            it.pacer.on_kernel(Some((it.smoothed + lie, it.shortest)), now);
+            it.pacer.on_kernel(Some((it.smoothed + lie + it.path.late_acks, it.shortest)), now);
         }
         if direction == In {
             it.pacer.on_moved(In, (to - from) as u32, now);
@@ -344,7 +347,9 @@ impl Network {
                 },
                 now,
             );
-            let room = u64::from(path.tcp_window).saturating_sub(from - arrived).min(4) as u32;
+            // A stream that has a whole window of credit is not asked for more.
+            let credit = it.pacer.window(In).unwrap_or(u32::MAX).min(path.tcp_window);
+            let room = u64::from(credit).saturating_sub(from - arrived).min(4) as u32;
             let leave = (room > 0 && path.has_pacer)
                 .then(|| it.pacer.ask(path.direction, &it.waker, now))
                 .flatten();

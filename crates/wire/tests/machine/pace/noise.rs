@@ -49,3 +49,25 @@ fn t_71_a_tunnel_whose_delay_rises_with_its_load_is_kept_busy() {
         Path { round_trip: 0.0013, jitter: (0.0002, 0.0005), stalls: Stalls(0.002, 0.2), ..NEAR };
     check(&Link::tunnel(3000.0, Stalls(0.002, 0.2)), path, 30.0);
 }
+
+/// Its pings and TCP's round trips then both look like a queue, though the link is nearly idle.
+#[test]
+fn t_71_a_busy_peer_that_sends_no_times_keeps_its_rate() {
+    for (direction, host) in
+        [Out, In].into_iter().flat_map(|it| [0.001, 0.002, 0.005, 0.01, 0.04].map(|n| (it, n)))
+    {
+        let [alone, paced] = [false, true].map(|has_pacer| {
+            let path = Path { sends_times: false, late_acks: 0.02, round_trip: 2e-5, ..NEAR };
+            let path = Path { direction, has_pacer, host: 0.0, tcp_window: 128, ..path };
+            let mut network = Network::new(&[10_000.0], [Path { jitter: (0.01, 0.0), ..path }]);
+            network.run(1.0);
+            assert_eq!(network.connections[0].pacer.is_holding(direction), has_pacer);
+            network.connections[0].path = Path { host, ..path };
+            network.run(2.0);
+            network.run(8.0).used()
+        });
+        // One that is always tens of milliseconds late cannot be told from a queue.
+        let least = if direction == Out && host > 0.01 { 0.2 } else { 0.8 };
+        assert!(paced / alone > least, "{direction:?}, {host}: {}", paced / alone);
+    }
+}
