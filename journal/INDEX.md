@@ -139,6 +139,7 @@
 - [A small upload is sent on its connection's credit](opening-allowance.md). Carrying it inside the opening frame would hold up the frames behind it.
 - [Under overload, new work is refused before anything is written](overload.md). A burst of 12 s had stopped puts for 67 s.
 - [A gateway holds bulk back by the delay that it measures, and its connections take turns in one window](pacing-bulk.md).
+- [The pacer keeps a reserve of blocks against noise, and is on by default](pacing-on-noisy-networks.md).
 - [A gateway starts work only as fast as its cores can run it](pacing-the-cpu.md). A modest tenant had waited for a core, and not in any queue.
 - [A stream that waits for its client costs a gateway 4 KiB](parked-streams.md). It was charged 12 KiB, and nobody had measured it.
 - [Each connection can reserve four slots for small operations](reserved-slots.md). Slow streams had taken every slot, and 1.3% of small gets were served.
@@ -871,7 +872,7 @@
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
 - [The pacer and the hedges on sixteen machines](runs/sixteen-machines.md). The pacer took a real network's jitter for a queue.
 - [The archive meets every suite](runs/the-archive-meets-every-suite.md). Run every suite before a change of format lands, not after.
-- [Three trials of the pacer's reserve on sixteen machines](runs/the-reserve-on-sixteen-machines.md). On a network of tunnels, delay varies as much as its mean at every load.
+- [Four trials of the pacer's reserve on sixteen machines](runs/the-reserve-on-sixteen-machines.md). On a network of tunnels, delay varies as much as its mean at every load.
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
 - [Two mutants that the simulator had stopped noticing](runs/two-surviving-mutants.md).
 

@@ -3,7 +3,7 @@
 One end of each connection paces both directions: its own blocks, and the credit for its peer's. The delay of each direction comes from
 the kernel's times of arrival. [The design chapter](../docs/design/pacing.md) has the rules, and [the benchmark](../docs/benchmarks/congested.md) the figures.
 
-**Status:** off by default, since [it lost three quarters of the bulk on separate machines](runs/sixteen-machines.md). **Not done:** see [the end](#what-is-left).
+**Status:** [amended for noisy networks](pacing-on-noisy-networks.md), and now on by default. **Not done:** see [the end](#what-is-left).
 
 **Topic:** Sharing connections and memory.
 

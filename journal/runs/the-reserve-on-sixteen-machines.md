@@ -1,7 +1,7 @@
-# Three trials of the pacer's reserve on sixteen machines
+# Four trials of the pacer's reserve on sixteen machines
 
-With the reserve, bulk kept 84 to 97% of its unpaced rate flat out, where it had kept a quarter. At 70% of the ceiling all of it was delivered, and the p99 of gets
-was a sixth to two thirds of the old build's. Flat out the p99 is no better. [The decision](../pacing-on-noisy-networks.md) says what each round taught.
+With the bounded reserve, bulk kept 84 to 97% of its unpaced rate flat out, where it had kept a quarter. At 70% of the ceiling it kept 95% or more, and the p99 of gets
+was a sixth to two thirds of the old build's. At 95% and flat out, the p99 is no better, and can be worse. [The decision](../pacing-on-noisy-networks.md) says what each round taught.
 
 ## The question
 
@@ -52,5 +52,25 @@ The number is `GROWTH`. Plain TCP carried 607 MB/s down, beside 243 up.
 | 01-old | flat | 1303; 1306 | 93% (slow-put) | 56.3; 223.2; 684.0 | 74.8; 224.3; 585.7 | 0 | 0; 0 | 16.4; 1001.7 | 8.4 | 79%; 47% |
 | 02-A | flat | 1270; 1274 | 85% (slow-put) | 68.1; 327.7; 634.9 | 85.5; 337.9; 622.6 | 0 | 0; 0 | 17.7; 1001.3 | 8.8 | 85%; 60% |
 | 03-C | flat | 1100; 1117 | 82% (slow-put) | 80.9; 516.1; 1097.7 | 94.2; 540.7; 1065.0 | 0 | 0; 0 | 18.4; 1002.7 | 13.7 | 86%; 63% |
+
+## The first build with pacing on by default
+
+This is `05d994d3`, on machines of eight cores. It still had the fault by which an upload's window could only shrink, which may be why slow puts got so little at 95%. That was not run again.
+
+| Turn | Load | MB/s: at clients; at gateways | Least share of a class | Gets: p50; p99; worst | Puts: p50; p99; worst | Errors | Elections; links down | Plain round trip: p50; p99 | Plain sync: p99 | Busiest; stolen |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 00-new | 0 | 22; 21 | 100% (small-get) | 8.6; 29.8; 122.9 | 20.0; 46.6; 124.9 | 0 | 0; 0 | 2.6; 10.6 | 8.5 | 19%; 11% |
+| 01-old | 0 | 22; 21 | 100% (small-get) | 8.1; 17.2; 34.3 | 15.9; 28.3; 37.4 | 0 | 0; 0 | 2.4; 7.2 | 7.5 | 28%; 20% |
+| 00-new | 70 | 882; 883 | 85% (slow-put) | 36.4; 164.9; 270.3 | 51.5; 181.2; 331.8 | 0 | 0; 0 | 12.8; 69.8 | 9.9 | 56%; 38% |
+| 01-old | 70 | 869; 857 | 86% (slow-put) | 55.8; 323.6; 1056.8 | 71.2; 356.4; 561.2 | 0 | 0; 0 | 21.3; 123.4 | 10.2 | 56%; 34% |
+| 00-new | 95 | 835; 931 | 38% (slow-put) | 85.0; 321.5; 1982.5 | 109.1; 366.6; 1114.1 | 0 | 0; 0 | 20.3; 1001.1 | 14.9 | 66%; 43% |
+| 01-old | 95 | 922; 912 | 60% (slow-put) | 96.3; 286.7; 421.9 | 114.7; 307.2; 440.3 | 0 | 0; 0 | 25.6; 109.5 | 4.5 | 59%; 35% |
+
+With each member's disk slowed in turn, and then a gateway's link. In the worst second, the p99 of puts was 182 ms against the old build's 1,401 beside the slow disks, and 145 against 194 beside the slow link.
+
+| Turn | Load | MB/s: at clients; at gateways | Least share of a class | Gets: p50; p99; worst | Puts: p50; p99; worst | Errors | Elections; links down | Plain round trip: p50; p99 | Plain sync: p99 | Busiest; stolen |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 00-new | 20 | 257; 257 | 97% (slow-put) | 10.1; 80.9; 423.9 | 17.0; 92.7; 327.7 | 0 | 0; 16 | 2.6; 36.3 | 490.8 | 51%; 37% |
+| 01-old | 20 | 256; 257 | 97% (slow-put) | 9.5; 36.4; 397.3 | 17.5; 909.3; 1400.8 | 0 | 1; 24 | 2.7; 17.9 | 391.3 | 29%; 18% |
 
 **Topic:** Testing and measuring. On a network of tunnels, delay varies as much as its mean at every load.
