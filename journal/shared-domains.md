@@ -51,3 +51,25 @@ of one large machine and two small ones would be full when the small ones were.
 
 Groups never go, so after a change back the cluster would have to judge groups of one scheme by two rules. `erasure_coding = false` already
 makes new uploads copies.
+
+## A dead zone and the planner
+
+No other domain has room for a dead zone's members, and the planner learned that node by node, for each of them, in every plan and every
+report. It now rules out a domain at once. With 2,520 disks in 26,880 groups, a plan takes 21 ms, and 26 ms with a zone dead.
+
+## Uploads that declare a large size
+
+A gateway coded an upload only once it had seen 16 blocks in 100 ms. `cp -r` has 256 uploads at once, and often showed that for few of them. One that
+declares over 256 KiB now begins in a stripe. Each figure is the mean of five copies of 300 segments, for which 1.54 is the least possible. The runs
+alternated, in debug builds on six shared cores.
+
+| | Bytes on disk for each byte | Seconds for a copy |
+|---|---|---|
+| Before | 1.81, 1.68, 1.72 | 2.1 to 4.1 |
+| After | 1.55, 1.54, 1.59 | 1.3 to 2.7 |
+
+On a machine with ten times more to run than it had cores, it was still 1.64. What is left was refused a stripe's memory. The likely cause is that a
+client which fills over a hundred stripes in turn is late with each, so the uploads behind them do not wait. To let them wait would also make a tenant's fast
+upload wait for its slow ones, so that rule stays.
+
+The price is that an upload which declares its size and then stalls holds a stripe for 2 s.
