@@ -158,6 +158,11 @@ impl Reservation {
         });
     }
 
+    /// Whether so much of the pool is taken that others may soon wait for this stripe's memory.
+    pub(super) fn is_in_demand(&self) -> bool {
+        self.pool.tenants.lock().values().map(|it| it.pages).sum::<u32>() > self.pool.capacity / 2
+    }
+
     pub(super) fn is_late(&self) -> bool {
         self.is_late
     }
@@ -209,6 +214,14 @@ mod tests {
         let (waiters, ()) =
             tokio::join!(futures::future::join_all((0..8).map(|_| reserve())), disks);
         assert!(waiters.iter().all(Option::is_some));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stripe_is_in_demand_while_over_half_of_the_pool_is_taken() {
+        let (mut taken, _) = full_pool().await;
+        assert!(taken[0].is_in_demand());
+        taken.truncate(4);
+        assert!(!taken[0].is_in_demand());
     }
 
     #[tokio::test(start_paused = true)]

@@ -40,7 +40,8 @@ const BURST_TIME: Duration = Duration::from_millis(100);
 const LATE_AFTER: Duration = Duration::from_millis(250);
 
 /// A stripe whose blocks wait at our own pacer gets another [`STALL`] so many times. Copies would take twice as
-/// much of a network that is full. More would hold its memory for longer.
+/// much of a network that is full. It gets none while its memory is in demand, since an upload that waits for
+/// that has no credit, and may time out.
 const MOST_REPRIEVES: u8 = 4;
 
 /// After a stripe has come to nothing, bursts are ignored for a time that doubles from [`STALL`] up to
@@ -239,7 +240,10 @@ impl Striper {
         }
         if is_stalled {
             ready!(timer.poll_unpin(context));
-            if mem::take(&mut self.held_back.0) && self.held_back.1 < MOST_REPRIEVES {
+            if mem::take(&mut self.held_back.0)
+                && self.held_back.1 < MOST_REPRIEVES
+                && !stripe.reservation.is_in_demand()
+            {
                 self.held_back.1 += 1;
                 timer.as_mut().reset(Instant::now() + STALL);
                 return self.poll_filling(storage, context);
