@@ -56,15 +56,17 @@ def zone(options: argparse.Namespace) -> None:
                 fault()
             classes, status = running.result(), site.status()
             small = ", ".join(
-                f"{it} p99 {classes[it]['p99_ms']:.1f} ms, worst {classes[it]['max_ms']:.0f}"
+                f"{it} p99 {classes[it]['p99_ms']:.1f} ms, p99.9 {classes[it]['p999_ms']:.0f}"
                 for it in ("small-get", "small-put")
             )
-            ops, errors, wrong = (
-                sum(it[key] for it in classes.values()) for key in ("ops", "errors", "wrong")
+            ops, errors, early, wrong = (
+                sum(it[key] for it in classes.values())
+                for key in ("ops", "errors", "warmup_errors", "wrong")
             )
             print(
-                f"{name}: {small}; {errors} of {ops} failed, {wrong} wrong; "
+                f"{name}: {small}; {errors + early} of {ops} failed, {wrong} wrong; "
                 f"{status['lost_chunks']} chunks lost, {status['overhead']} times on disk",
+                *(f"\n  {key}: {it['reasons']}" for key, it in classes.items() if it["reasons"]),
                 flush=True,
             )
 
