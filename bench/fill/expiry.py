@@ -141,6 +141,7 @@ def recover(cluster: Cluster) -> None:
     cluster.fill("--bucket=filled")
     began, cpu_before = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     command = [cluster.args.binary, "recover", cluster.folder, "--yes"]
+    command += [f"--salvage={cluster.args.salvage}"] if cluster.args.salvage else []
     figures = {}
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as recovery:
         for line in recovery.stderr or ():
@@ -164,6 +165,7 @@ def main() -> None:
     parser.add_argument("scene", choices=scenes)
     parser.add_argument("--objects", type=int, default=1_000_000)
     parser.add_argument("--shards", type=int, default=1)
+    parser.add_argument("--salvage", choices=["file", "stores"], help="for `recover`")
     parser.add_argument("--limit", type=float, default=600, help="seconds to wait at most")
     parser.add_argument("--dir", help="where to make the cluster's folder")
     parser.add_argument("--set", action="append", default=[], metavar="ROLE.FIELD=VALUE")

@@ -2,6 +2,8 @@
 """Measures what should not grow with a cluster, on a local one, and prints the figures as JSON.
 
 map      The CPU that a change of the map costs each role, and the p99 of small gets beside such changes.
+watchers The CPU that a put costs the gateway and the catalog, alone and beside idle watchers.
+lists    The same for a list of a folder of ten names, at a rate that stands out from idling.
 layouts  For five ways of naming objects: what lists cost, and how many shards take the newest names.
 """
 
@@ -32,7 +34,20 @@ class = [
     { name = "get", keys = "k", op = "get", streams = 60, rate = 300.0 },
 ]
 """
-NAMES, NEWEST, LISTS, CHANGES = 4000, 1000, 20, 8
+FOLDER = """
+[[keys]]
+name = "jobs/{number}"
+count = 10
+prefill = true
+size = {{ fixed = "0B" }}
+[[class]]
+name = "list-{number}"
+keys = "jobs/{number}"
+op = "list"
+streams = 1
+rate = 10.0
+"""
+NAMES, NEWEST, LISTS, CHANGES, FOLDERS = 4000, 1000, 20, 8, 120
 READS = "keelhaul_catalog_client_read_duration_seconds_count"
 # Each has the name that is written nth, and a folder or a prefix that its users list.
 LAYOUTS: dict[str, tuple[Callable[[int], str], str]] = {
@@ -59,8 +74,9 @@ class Cluster:
         config = {**os.environ, "KEELHAUL_CONFIG": str(self.folder / "client.toml")}
         return subprocess.check_output([self.binary, *map(str, words)], env=config, text=True)
 
-    def up(self, *flags: object) -> None:
-        self.run("cluster", "up", self.folder, "--gateways=1", "--storage=3", "--detach", *flags)
+    def up(self, *flags: object, gateways: int = 1, storage: int = 3) -> None:
+        shape = [f"--gateways={gateways}", f"--storage={storage}"]
+        self.run("cluster", "up", self.folder, *shape, "--detach", *flags)
         self.nodes = json.loads(self.run("cluster", "status", self.folder, "--json"))["nodes"]
 
     def of(self, role: str) -> list[dict[str, Any]]:
@@ -132,6 +148,46 @@ def measure_map(cluster: Cluster, args: argparse.Namespace) -> dict[str, object]
     return {"change_ms": costs, "get_p99_ms": [quiet_ms, changing_ms], "resident_mib": resident}
 
 
+def measure_watchers(cluster: Cluster, args: argparse.Namespace) -> dict[str, object]:
+    cluster.up(f"--catalog-shards={args.shards}", "--set=catalog.election_timeout=5s")
+    cluster.run("mb", "kh://watched", "--feed")
+    (load := cluster.folder / "small.toml").write_text(SMALL)
+    report, roles = cluster.folder / "report.json", ("gateway", "catalog")
+    bench = ["bench", load, "--bucket=watched", "--only=put", "--warmup=0s", "--json", report]
+    cluster.run(*bench, "--duration=1s")
+
+    def cost(count: int) -> list[float]:
+        """Microseconds of CPU for a put, and its p99 in ms."""
+        tool = [str(args.binary.with_name("keelhaul-watchers")), "--bucket=watched"]
+        tool += [f"--config={cluster.folder}/client.toml", f"--count={count}"]
+        with subprocess.Popen(tool, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as watchers:
+            assert watchers.stdout and watchers.stdout.readline()
+            time.sleep(1)
+            used = cluster.cpu_ms(lambda: cluster.run(*bench, "--no-prefill"), *roles)
+        assert watchers.returncode == 0
+        puts = json.loads(report.read_text())["classes"]["put"]
+        return [round(1e3 * sum(used.values()) / puts["ops"]), round(puts["p99_ms"], 1)]
+
+    runs = [(cost(0), cost(args.watchers)) for _ in range(3)]
+    return {"alone": [it[0] for it in runs], "watched": [it[1] for it in runs]}
+
+
+def measure_lists(cluster: Cluster, args: argparse.Namespace) -> dict[str, object]:
+    cluster.up(f"--catalog-shards={args.shards}", "--set=catalog.election_timeout=5s")
+    folders = "".join(FOLDER.format(number=number) for number in range(FOLDERS))
+    (load := cluster.folder / "lists.toml").write_text(SMALL.split("keys =")[0] + folders)
+    report = cluster.folder / "report.json"
+    bench = ["bench", load, "--warmup=0s", "--duration=5s", "--json", report]
+    cluster.run(*bench)
+
+    def cost_us() -> int:
+        used = cluster.cpu_ms(lambda: cluster.run(*bench, "--no-prefill"), "gateway", "catalog")
+        lists = sum(it["ops"] for it in json.loads(report.read_text())["classes"].values())
+        return round(1e3 * sum(used.values()) / int(lists))
+
+    return {"list_us": [cost_us() for _ in range(3)]}
+
+
 def measure_layouts(cluster: Cluster, args: argparse.Namespace) -> dict[str, object]:
     cluster.up(f"--catalog-shards={args.shards}", "--set=catalog.election_timeout=5s")
     figures: dict[str, object] = {}
@@ -173,7 +229,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("what", choices=["map", "layouts"])
+    measures = (measure_map, measure_watchers, measure_lists, measure_layouts)
+    scenes = {it.__name__.removeprefix("measure_"): it for it in measures}
+    parser.add_argument("what", choices=scenes)
+    parser.add_argument("--watchers", type=int, default=1000)
     parser.add_argument("--binary", type=Path, default=Path("target/release/keelhaul"))
     parser.add_argument("--disks", type=int, default=10000)
     parser.add_argument("--groups", type=int, default=30, help="how many each change moves")
@@ -183,7 +242,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as scratch:
         cluster = Cluster(Path(scratch, "cluster"), args.binary.resolve())
         try:
-            figures = (measure_map if args.what == "map" else measure_layouts)(cluster, args)
+            figures = scenes[args.what](cluster, args)
         finally:
             cluster.run("cluster", "down", cluster.folder, "--force")
     print(json.dumps(figures))

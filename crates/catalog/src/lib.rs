@@ -25,7 +25,9 @@ pub mod transport;
 mod upgrade;
 
 pub use client::audit_fence::Holders;
-pub use client::backup::{Backup, BackupError, Progress, Salvage};
+pub use client::backup::{
+    Backup, BackupError, Couriers, Home, Progress, Salvage, Stores, is_for_a_load,
+};
 pub use client::buckets::{BucketName, Buckets, NewBucket};
 pub use client::collect::Collector;
 pub use client::feed::{FeedReader, Feeds};

@@ -56,6 +56,16 @@ pub trait Engine: Send + Sync + 'static {
     /// The same for files that are [sound](DiskError::OtherCreation). Only an operator removes those.
     fn set_aside_for_good(&self) -> io::Result<()>;
 
+    /// Keeps `store` as it is now under `number`, durably, whatever becomes of the member's own files. Only an
+    /// operator removes it.
+    fn keep_salvage(&self, store: &Self::Database, number: u64) -> Result<(), DiskError>;
+
+    /// Opens such a store to be read, unless it is not here. Several readers may have it open.
+    fn salvage(self: &Arc<Self>, number: u64) -> Result<Option<Self::Database>, DiskError>;
+
+    /// A file of `rows`, which are in order, that any member can ingest.
+    fn table(&self, rows: Vec<(Bytes, Bytes)>) -> Result<Bytes, DiskError>;
+
     /// Gives the only member of a shard an empty log, and keeps the damaged one for an operator.
     /// `store` must have applied every write that was answered.
     fn renew_log(

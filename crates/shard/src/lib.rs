@@ -15,6 +15,7 @@ mod error;
 pub mod member;
 mod replica;
 mod server;
+mod shown;
 mod timers;
 
 use std::path::PathBuf;

@@ -6,53 +6,51 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::recovery::{Account, Host, Request};
-use keelhaul_catalog::transport::remote::protocol::{Found, Query};
+use parking_lot::Mutex;
 
 use crate::disk::{Folder, Memory, RocksStore, blocking};
-use crate::engine::{Database, ReadError, Tier};
-use crate::member::{Applied, DiskError};
+use crate::engine::Engine;
+use crate::member::{Applied, DiskError, Store};
+use crate::shown::Shown;
 
-/// It answers queries as a member does. Clones share the keys.
+/// It answers `recover` as a member does. Clones share the keys.
 #[derive(Clone)]
 pub struct Replica(Arc<dyn Keys>);
 
-trait Keys: Send + Sync {
+trait Keys: Host {
     fn write(&self, effects: Vec<Effect>, applied: Applied) -> Result<(), DiskError>;
-    fn show(&self, query: Query) -> Result<Account, DiskError>;
 }
 
-impl<D: Database> Keys for parking_lot::Mutex<D> {
+struct Built<E: Engine> {
+    store: Mutex<E::Database>,
+    shown: Shown<E>,
+}
+
+impl<E: Engine> Keys for Built<E> {
     fn write(&self, effects: Vec<Effect>, applied: Applied) -> Result<(), DiskError> {
-        self.lock().apply(effects, applied)
-    }
-
-    fn show(&self, query: Query) -> Result<Account, DiskError> {
-        let store = self.lock().clone();
-        show(&store, query)
+        self.store.lock().apply(effects, applied)
     }
 }
 
-/// The part of an account that answers `query`.
-pub(crate) fn show(store: &impl Database, query: Query) -> Result<Account, DiskError> {
-    let Applied { clock_ms, last_write, .. } = store.applied();
-    let found = match store.query(Tier::Disk, &[query]) {
-        Ok(mut found) => found.pop().map(|it| Found { clock_ms, ..it }),
-        Err(ReadError::Disk(error)) => return Err(error),
-        Err(ReadError::NotInMemory) => None,
-    };
-    Ok(Account { found, last_write, ..Account::default() })
+impl<E: Engine> Host for Built<E> {
+    fn answer(&self, request: Request) -> BoxFuture<'_, Result<Account, String>> {
+        Box::pin(self.shown.answer(request, async { Ok(self.store.lock().clone()) }))
+    }
 }
 
 impl Replica {
-    /// `store` must be empty.
-    pub fn new(store: impl Database) -> Self {
-        Self(Arc::new(parking_lot::Mutex::new(store)))
+    /// `store` must be empty. It is set aside in `folder`, and loaded from there with the certificate of `node`.
+    pub fn new<E: Engine>(folder: Arc<E>, store: E::Database, node: keelhaul_node::Config) -> Self {
+        Self(Arc::new(Built { store: store.into(), shown: Shown::new(folder, node) }))
     }
 
-    /// One in a new folder, which the caller must remove.
-    pub fn at(path: &Path) -> Result<Self, DiskError> {
-        let folder = Arc::new(Folder::open(path)?);
-        Ok(Self::new(RocksStore::open_current(&folder, Memory::UNSERVED, false)?))
+    /// One in a new folder at `path`, which the caller must remove. It is set aside in the folder `kept`.
+    pub fn at(path: &Path, kept: &Path, node: keelhaul_node::Config) -> Result<Self, DiskError> {
+        let mut folder = Folder::open(path)?;
+        kept.clone_into(&mut folder.kept);
+        let folder = Arc::new(folder);
+        let store = RocksStore::open_current(&folder, Memory::UNSERVED, false)?;
+        Ok(Self::new(folder, store, node))
     }
 
     /// Applies `effects`, and takes the shard's clock to be at `clock_ms`.
@@ -64,7 +62,6 @@ impl Replica {
 
 impl Host for Replica {
     fn answer(&self, request: Request) -> BoxFuture<'_, Result<Account, String>> {
-        let (keys, query) = (self.0.clone(), request.query.unwrap_or_default());
-        Box::pin(async { blocking(move || keys.show(query)).await.map_err(|it| it.to_string()) })
+        self.0.answer(request)
     }
 }

@@ -248,6 +248,7 @@ async fn a_recovery_stops_if_one_more_write_is_lost_while_its_question_waits() {
     };
     let said = loop {
         let wishes = Wishes {
+            keeping: Default::default(),
             abandon: Vec::new(),
             backup: None,
             agree,

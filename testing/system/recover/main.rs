@@ -7,6 +7,7 @@ mod local;
 mod machines;
 mod overwrites;
 mod restores;
+mod stores;
 mod versions;
 
 use std::io::{BufRead, BufReader};

@@ -1,9 +1,10 @@
 //! What a recovery does to the processes and folders of a local cluster.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::Context;
+use keelhaul_model::ShardId;
 use keelhaul_node::{Role, config};
 use rustix::process::Signal;
 
@@ -92,6 +93,30 @@ impl Cluster {
         };
         let stopped = self.topology.nodes.iter().filter(|node| is_stopped(&node.name));
         stopped.map(|node| self.topology.address(node)).collect()
+    }
+
+    /// The names of the members that do not run, in the first shard that they leave with no majority.
+    pub(crate) fn stopped_majority(&self) -> Option<String> {
+        self.members_by_shard().into_values().find_map(|members| {
+            let stopped = members.iter().filter(|it| it.pid.pid().is_none());
+            let names = Vec::from_iter(stopped.map(|it| it.name.as_str()));
+            (names.len() > members.len() / 2).then(|| names.join(", "))
+        })
+    }
+
+    /// Creates those shards of a new generation again of which no member has a folder. It has yet to be loaded.
+    pub(crate) fn create_vanished_shards(&self) -> anyhow::Result<()> {
+        let is_gone = |it: &&Unit| !it.has_data() && it.pid.pid().is_none();
+        let vanished = self.members_by_shard().into_values().filter(|all| all.iter().all(is_gone));
+        vanished.flatten().try_for_each(Unit::format)
+    }
+
+    fn members_by_shard(&self) -> BTreeMap<ShardId, Vec<&Unit>> {
+        let mut shards = BTreeMap::<_, Vec<_>>::new();
+        for unit in &self.units {
+            unit.shard.into_iter().for_each(|shard| shards.entry(shard).or_default().push(unit));
+        }
+        shards
     }
 
     /// Creates every shard anew, with the members that the topology gives it now.

@@ -8,21 +8,24 @@ use std::io::{BufWriter, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use keelhaul_catalog::Backup;
 use keelhaul_node::{Shutdown, config, files};
 use keelhaul_shard::Replica;
 use tokio::time::Instant;
 
 use super::pending::{Pending, Stage, salvages_since};
-use super::{Ledger, Plan, Recovery, Restraints, open};
+use super::{Keeping, Ledger, Plan, Recovery, Restraints, open};
 use crate::deploy;
 use crate::local::{self, Cluster};
 use crate::note;
+use crate::timers::REFRESH;
 
 const DRAFT: &str = "salvage.draft";
 /// The folder in which shards are rebuilt.
 const REPLICAS: &str = "replicas.draft";
+/// The folder in which those are set aside, if their records do not go into the salvage's file.
+const KEPT: &str = "kept";
 
 /// What an operator has asked of [`recover`].
 pub struct Wishes<'a> {
@@ -30,6 +33,8 @@ pub struct Wishes<'a> {
     pub abandon: Vec<String>,
     /// To load in place of what survives.
     pub backup: Option<PathBuf>,
+    /// See [`Recovery::keeping`].
+    pub keeping: Keeping,
     /// Fails unless the plan is to be carried out.
     pub agree: &'a dyn Fn(&Plan) -> anyhow::Result<()>,
     /// Whether `agree` asks a person.
@@ -47,15 +52,17 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     let keeper: keelhaul_keeper::Config = config::load(&deploy::config_path(dir, keeper), &[])?;
     let (mut ledger, cluster) = (Ledger::load(dir)?, Cluster::if_local(dir)?);
     ledger.add(&roster);
-    let replicas = dir.join(REPLICAS);
-    let _ = fs::remove_dir_all(&replicas);
+    let _ = fs::remove_dir_all(dir.join(REPLICAS));
+    let (folder, node) = (dir.to_owned(), keeper.node.clone());
     let mut recovery = Recovery {
         keeper: keeper.node,
         ledger,
         abandon: wishes.abandon.clone(),
         stopped: Default::default(),
         backup: None,
-        new_replica: Box::new(move || new_replica(&replicas)),
+        keeping: wishes.keeping,
+        staying: roster.shards.iter().flatten().cloned().collect(),
+        new_replica: Box::new(move || new_replica(&folder, &node)),
         rebuilt: Default::default(),
         report: |line| note!("{line}"),
     };
@@ -84,6 +91,11 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
             dir.join("nodes").display()
         ),
     }
+    if pending.is_in_stores && cluster.is_none() {
+        note!(
+            "The members have the salvage. Keep them running, with their data, until it is loaded."
+        );
+    }
     let (roster, salvage) = (deploy::roster(dir)?.unwrap_or(roster), pending.salvage(dir));
     let file = open(pending.backup.as_ref().unwrap_or(&salvage))?;
     let salvages = recovery.backup.as_ref().map(|it| salvages_since(dir, it.map.origin));
@@ -92,8 +104,14 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         salvages,
         begins_closed: pending.begins_closed,
         leaves_island: pending.leaves_island,
+        is_unattended: cluster.is_some(),
     };
-    recovery.load(pending.generation, &roster, file, &restraints, retired).await?;
+    let loaded = tokio::select! {
+        loaded = recovery.load(pending.generation, &roster, file, &restraints, retired) => loaded,
+        error = until_a_shard_stops(cluster.as_ref()) => Err(error),
+    };
+    let _ = fs::remove_dir_all(dir.join(REPLICAS));
+    loaded?;
     Ledger::edit(dir, |ledger| ledger.confirm_members(&roster))?;
     cluster.iter().try_for_each(Cluster::release_members)?;
     // At once, or a later recovery could be taken for the rest of this one.
@@ -107,11 +125,24 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     started.context("the catalog is loaded; run `keelhaul cluster up` once every node can start")
 }
 
-fn new_replica(within: &Path) -> anyhow::Result<Replica> {
-    let path = within.join(format!("{:016x}", rand::random::<u64>()));
+/// Nobody else would start a local cluster's members again.
+async fn until_a_shard_stops(cluster: Option<&Cluster>) -> anyhow::Error {
+    loop {
+        if let Some(names) = cluster.and_then(Cluster::stopped_majority) {
+            return anyhow!(
+                "the catalog cannot be loaded, since these have stopped: {names}. Their logs say why. \
+                 Run this again when that is put right"
+            );
+        }
+        tokio::time::sleep(REFRESH).await;
+    }
+}
+
+fn new_replica(dir: &Path, node: &keelhaul_node::Config) -> anyhow::Result<Replica> {
+    let path = dir.join(REPLICAS).join(format!("{:016x}", rand::random::<u64>()));
     let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(&path);
     made.with_context(|| format!("cannot make {}", path.display()))?;
-    Ok(Replica::at(&path)?)
+    Ok(Replica::at(&path, &dir.join(KEPT), node.clone())?)
 }
 
 /// The recovery that was interrupted, if that is the one which is wished for, and otherwise a new one.
@@ -123,6 +154,7 @@ async fn resume(
 ) -> anyhow::Result<(Pending, Instant)> {
     let mut earlier = Pending::load(dir)?;
     if let Some(pending) = earlier.take_if(|it| it.done == Stage::Installed) {
+        cluster.into_iter().try_for_each(Cluster::create_vanished_shards)?;
         cluster.into_iter().for_each(Cluster::start_for_load);
         if recovery.is_loaded(pending.generation).await? {
             note!("the recovery that was interrupted had done its work, so this is another");
@@ -144,6 +176,11 @@ async fn resume(
         let backup = Backup::inspect(open(path)?).with_context(|| path.display().to_string())?;
         let of = &backup.map.cluster_id;
         ensure!(*of == recovery.keeper.cluster_id, "the backup is of cluster {of}");
+        ensure!(
+            backup.homes().is_empty(),
+            "{} is no backup: that recovery left its records in the members' stores",
+            path.display()
+        );
         recovery.backup = Some(backup.closed());
     }
     match earlier {
@@ -209,6 +246,7 @@ async fn begin(
             || was(|it| it.replaces_token_key),
         begins_closed,
         leaves_island: plan.replaces_token_key || was(|it| it.leaves_island),
+        is_in_stores: retired.is_in_stores || was(|it| it.is_in_stores),
         done: Stage::Salvaged,
     };
     if let Some(saved) = earlier.map(|it| it.salvage(dir)).filter(|it| it.exists()) {

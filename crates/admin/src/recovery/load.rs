@@ -5,7 +5,7 @@ use std::io::{Read, Seek};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use keelhaul_catalog::transport::recovery::Account;
 use keelhaul_catalog::{Backup, BackupError, Catalog, Error, Options, Progress, transport};
 use keelhaul_keeper::Roster;
@@ -19,7 +19,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::survey::{Errand, Survey, hear_of_map};
 use super::{Recovery, open};
 use crate::ledger::{Duty, Ledger, Post};
-use crate::timers::{ISLANDS_RETIREMENT, PROCESS_TIMEOUT, REFRESH, RETIREMENT};
+use crate::timers::{ANSWER_TIMEOUT, ISLANDS_RETIREMENT, PROCESS_TIMEOUT, REFRESH, RETIREMENT};
+
+/// A load is given up after so many attempts in a row that get no further than an earlier one.
+const FRUITLESS_ATTEMPTS: u32 = 4;
+
+/// What to do about a load that has been given up.
+const ADVICE: &str =
+    "A member that has lost its folder must be run once with --create. Then run this again";
 
 /// What keeps a load from giving back access that has been withdrawn.
 #[derive(Default)]
@@ -30,6 +37,8 @@ pub struct Restraints {
     pub(super) begins_closed: bool,
     /// Abandoned members may still serve.
     pub leaves_island: bool,
+    /// No operator is expected to start the nodes.
+    pub(super) is_unattended: bool,
 }
 
 impl Recovery {
@@ -64,6 +73,9 @@ impl Recovery {
             Options { timeout: PROCESS_TIMEOUT / 2, ..Options::default() },
         );
         let wait = if restraints.leaves_island { ISLANDS_RETIREMENT } else { RETIREMENT };
+        // An operator may take any time to start the nodes, but one that has run and is gone may never return.
+        let mut patience = restraints.is_unattended.then_some(PROCESS_TIMEOUT);
+        let (mut furthest, mut fruitless) = (0, 0);
         loop {
             file.rewind()?;
             let (mut backup, mut known) = (Backup::inspect(&mut file)?, self.ledger.clone());
@@ -77,7 +89,9 @@ impl Recovery {
             }
             known.add(roster);
             let draining = self.draining(known.clone(), roster);
-            let (mut schemes, absent) = self.await_nodes(generation, roster, &draining).await?;
+            let give_up = patience.replace(2 * PROCESS_TIMEOUT).map(|it| Instant::now() + it);
+            let (mut schemes, absent) =
+                self.await_nodes(generation, roster, &draining, give_up).await?;
             self.take_successors(&mut backup, known, &restraints.salvages).await?;
             schemes.append(&mut backup.schemes);
             enter(&mut backup.map, draining);
@@ -92,14 +106,25 @@ impl Recovery {
                 (self.report)("waiting until a gateway that is cut off must have stopped");
                 sleep_until(retired + wait).await;
             }
-            let progress = Progress::default();
+            self.reach_homes(&mut backup).await?;
+            let (progress, began) = (Progress::default(), Instant::now());
             let restore = catalog.restore(backup, generation, &progress);
-            match self.showing("loaded", &progress, restore).await {
+            let why = match self.showing("loaded", &progress, restore).await {
                 Err(BackupError::Catalog(why @ (Error::Unavailable(_) | Error::Unknown(_)))) => {
-                    (self.report)(&format!("waiting for the new shards: {why}"));
+                    why.to_string()
                 }
+                Err(BackupError::Member(why)) => why,
                 result => return Ok(result?),
-            }
+            };
+            fruitless = if progress.objects() > furthest { 0 } else { fruitless + 1 };
+            furthest = progress.objects().max(furthest);
+            ensure!(
+                fruitless < FRUITLESS_ATTEMPTS,
+                "the new shards cannot be loaded: {why}. {ADVICE}"
+            );
+            (self.report)(&format!("waiting for the new shards: {why}"));
+            // A member that restarts gets time to do so.
+            sleep_until(began + ANSWER_TIMEOUT).await;
         }
     }
 
@@ -134,6 +159,7 @@ impl Recovery {
         generation: u64,
         roster: &Roster,
         draining: &BTreeMap<String, Post>,
+        give_up: Option<Instant>,
     ) -> anyhow::Result<(BTreeMap<GroupId, Scheme>, BTreeSet<String>)> {
         let (dialer, mut ledger, mut shown) = (self.dialer()?, Ledger::default(), String::new());
         ledger.add(roster);
@@ -184,6 +210,10 @@ impl Recovery {
                 ));
                 shown = missing;
             }
+            ensure!(
+                give_up.is_none_or(|it| Instant::now() < it),
+                "these do not run in the new generation: {shown}. Their logs say why. {ADVICE}"
+            );
             sleep(REFRESH / 2).await;
         }
     }

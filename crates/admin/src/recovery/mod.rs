@@ -4,6 +4,7 @@
 //! folder, and rewrites its configs in between. docs/design/rollback.md says why that is safe.
 
 mod folder;
+mod homes;
 mod load;
 mod pending;
 mod plan;
@@ -25,6 +26,7 @@ use keelhaul_node::Pem;
 use tokio::time::Instant;
 
 pub use self::folder::{Wishes, recover};
+pub use self::homes::Keeping;
 pub use self::load::Restraints;
 pub use self::plan::Plan;
 pub use self::rebuild::Rebuilt;
@@ -49,6 +51,10 @@ pub struct Recovery {
     pub stopped: BTreeSet<String>,
     /// What is to be loaded, if not the salvage.
     pub backup: Option<Backup<()>>,
+    /// Where the salvage's records are to wait.
+    pub keeping: Keeping,
+    /// The addresses of the members that the next generation is to have. Only those are left any.
+    pub staying: BTreeSet<String>,
     /// Makes an empty store, in which a shard can be rebuilt.
     pub new_replica: Box<dyn Fn() -> anyhow::Result<keelhaul_shard::Replica> + Send + Sync>,
     /// It begins empty.
@@ -64,6 +70,8 @@ pub struct Retired {
     pub next_generation: u64,
     /// Whether a salvage has been written. Without a backup, it always has.
     pub is_salvaged: bool,
+    /// Whether some of its records have stayed in their stores.
+    pub is_in_stores: bool,
     /// By when the nodes had been retired.
     pub at: Instant,
 }
@@ -107,18 +115,22 @@ impl Recovery {
         if further.is_some() {
             (self.report)("the last few writes, which were under way just now, are lost");
         }
-        let is_salvaged = survivors.is_some();
-        if let Some(survivors) = survivors {
-            let progress = Progress::default();
-            let written = self.showing("salvaged", &progress, survivors.write(salvage, &progress));
-            written
-                .await
-                .context("cannot salvage; if a member keeps failing, name it with --abandon")?;
-        }
         let known = survey.highest().max(self.backup.as_ref().map_or(0, |it| it.highest));
         let next_generation =
             known.max(now_ms() * 1000) + GENERATION_GAP + u64::from(rand::random::<u32>());
-        Ok(Retired { next_generation, is_salvaged, at })
+        let (is_salvaged, mut is_in_stores) = (survivors.is_some(), false);
+        if let Some(survivors) = survivors {
+            let (progress, advice) = (
+                Progress::default(),
+                "cannot salvage; if a member keeps failing, name it with --abandon",
+            );
+            let homes =
+                self.find_homes(&survey, &survivors, next_generation).await.context(advice)?;
+            let written = survivors.write_beside(&homes, salvage, &progress);
+            self.showing("salvaged", &progress, written).await.context(advice)?;
+            is_in_stores = !homes.is_empty();
+        }
+        Ok(Retired { next_generation, is_salvaged, is_in_stores, at })
     }
 
     /// Also says by when the last node had been visited.

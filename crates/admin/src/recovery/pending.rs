@@ -25,6 +25,9 @@ pub(super) struct Pending {
     pub(super) begins_closed: bool,
     #[serde(default)]
     pub(super) leaves_island: bool,
+    /// The salvage's file only says where its records are.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) is_in_stores: bool,
     pub(super) done: Stage,
 }
 
@@ -61,7 +64,12 @@ impl Pending {
         files::sync_folder(dir)?;
         let salvage = self.salvage(dir);
         say!("The cluster is in generation {}.", self.generation);
-        if salvage.exists() {
+        if self.is_in_stores {
+            say!(
+                "What survived of the one before is in the folders named `kept`, of the members and of {}.",
+                dir.display()
+            );
+        } else if salvage.exists() {
             say!("What survived of the one before is in {}.", salvage.display());
         }
         if self.begins_closed {

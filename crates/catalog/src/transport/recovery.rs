@@ -1,7 +1,8 @@
 //! What `keelhaul recover` asks of members and storage nodes, whatever their generation or state.
 //!
-//! A request travels in a stream's opening message, and its answer as the stream's body.
+//! A request travels in a stream's opening message if it fits, and its answer as the stream's body.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,11 +10,12 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, Either};
 use futures::{Stream, TryStreamExt, stream};
 use keelhaul_model::chunk::Chunk;
+use keelhaul_model::cluster::Shard;
 use keelhaul_model::note::archive::Frames;
 use keelhaul_model::note::{Author, KeptNote, Shelf, Volume};
 use keelhaul_mux::tls::Dialect;
 use keelhaul_mux::{
-    Admitted, Call, Code, Connection, Credit, Dialer, Hello, Open, ServerStream, Service,
+    Admitted, Call, Code, Connection, Credit, Dialer, Hello, ServerStream, Service,
 };
 use keelhaul_node::{Peer, Role};
 use prost::Message;
@@ -21,6 +23,9 @@ use tokio::runtime::Handle;
 use tokio::time::timeout;
 
 use super::remote::protocol::{self, Found, Query};
+use crate::format::guard::{Dates, Guard};
+use crate::format::records::BucketState;
+use crate::format::usage::Sums;
 
 /// A member's first answer waits for it to apply its whole log. Longer only delays the news that a
 /// disk hangs.
@@ -65,6 +70,15 @@ pub struct Request {
     /// on one connection see the same store.
     #[prost(message, optional, tag = "2")]
     pub query: Option<Query>,
+    /// Of a member: set the store that queries see aside under this number, until an operator removes it.
+    #[prost(uint64, optional, tag = "3")]
+    pub set_aside: Option<u64>,
+    /// Of a member: report on this job.
+    #[prost(uint64, optional, tag = "4")]
+    pub job_id: Option<u64>,
+    /// Begin that job first.
+    #[prost(message, optional, boxed, tag = "5")]
+    pub job: Option<Box<Job>>,
     /// Of a storage node: read its successions from here on.
     #[prost(message, optional, tag = "20")]
     pub successions: Option<Place>,
@@ -82,6 +96,94 @@ pub struct Request {
 impl Request {
     /// So many chunks fit in one.
     pub const MAX_CHUNKS: usize = 128;
+}
+
+/// Some positions of a store that has been set aside.
+#[derive(Clone, PartialEq, Message)]
+pub struct Contents {
+    /// Its number.
+    #[prost(uint64, tag = "1")]
+    pub store: u64,
+    /// The first.
+    #[prost(bytes = "bytes", tag = "2")]
+    pub start: Bytes,
+    /// The first after them.
+    #[prost(bytes = "bytes", optional, tag = "3")]
+    pub end: Option<Bytes>,
+    /// That of the range which had them.
+    #[prost(message, required, tag = "4")]
+    pub guard: Guard,
+}
+
+/// A pass over some records, which a member makes by itself.
+#[derive(Clone, PartialEq, Message)]
+pub struct Job {
+    /// Which.
+    #[prost(message, required, tag = "1")]
+    pub contents: Contents,
+    /// How many groups the map has.
+    #[prost(uint32, tag = "2")]
+    pub known_groups: u32,
+    /// Where to load them. With none, they are only checked.
+    #[prost(message, optional, tag = "3")]
+    pub destination: Option<Destination>,
+}
+
+/// A range of a new generation that is being loaded.
+#[derive(Clone, PartialEq, Message)]
+pub struct Destination {
+    /// Its number.
+    #[prost(uint64, tag = "1")]
+    pub generation: u64,
+    /// Who has the range.
+    #[prost(message, required, tag = "2")]
+    pub shard: Shard,
+    /// Its first position.
+    #[prost(bytes = "bytes", tag = "3")]
+    pub range_start: Bytes,
+    /// Its guard, which no other loader knows.
+    #[prost(message, required, tag = "4")]
+    pub guard: Guard,
+    /// Of every bucket, by id.
+    #[prost(btree_map = "uint64, message", tag = "5")]
+    pub states: BTreeMap<u64, BucketState>,
+    /// What has been loaded there so far.
+    #[prost(message, required, tag = "6")]
+    pub carried: Carried,
+    /// The largest table file that its members have the memory for, or 0.
+    #[prost(uint32, tag = "7")]
+    pub max_file_bytes: u32,
+    /// How long to wait for each command.
+    #[prost(uint64, tag = "8")]
+    pub timeout_ms: u64,
+}
+
+/// What a pass over records has added up.
+#[derive(Clone, PartialEq, Message)]
+pub struct Carried {
+    /// In a load: what each bucket has.
+    #[prost(message, required, tag = "1")]
+    pub tallies: Sums,
+    /// Likewise: the next number in each bucket's feed.
+    #[prost(btree_map = "uint64, uint64", tag = "2")]
+    pub feed_ends: BTreeMap<u64, u64>,
+    /// Likewise: the records' dates, in case every clock in the new generation is behind the gateways'.
+    #[prost(message, required, tag = "3")]
+    pub dates: Dates,
+    /// In a check: the scheme of each group that a record names, and that the map lacks.
+    #[prost(btree_map = "uint32, int32", tag = "4")]
+    pub schemes: BTreeMap<u32, i32>,
+}
+
+/// How a job stands.
+#[derive(Clone, PartialEq, Message)]
+pub struct Report {
+    /// How many it has dealt with.
+    #[prost(uint64, tag = "1")]
+    pub objects: u64,
+    /// Set once it has ended.
+    #[prost(message, optional, tag = "2")]
+    pub outcome: Option<Carried>,
 }
 
 /// A place among a storage node's successions. The default is their beginning.
@@ -133,6 +235,12 @@ pub struct Account {
     /// Those that it keeps, if a member then for other shards. Their tails say only how far they go.
     #[prost(message, repeated, tag = "10")]
     pub notes: Vec<KeptNote>,
+    /// Of a member that was asked about a job.
+    #[prost(message, optional, boxed, tag = "11")]
+    pub report: Option<Box<Report>>,
+    /// Of a member that was asked to set its store aside: it has.
+    #[prost(bool, tag = "12")]
+    pub is_set_aside: bool,
     /// Of a storage node: the ids of the columns that it has chunks of.
     #[prost(uint32, repeated, tag = "8")]
     pub columns: Vec<u32>,
@@ -236,9 +344,8 @@ impl<S: Service> Service for Recoverable<S> {
             return Either::Left(own.clone().serve(session.clone(), request, stream));
         }
         Either::Right(Box::pin(async move {
-            let (Caller::Recover(host), Ok(request)) = (&*caller, Request::decode(request)) else {
-                return;
-            };
+            let Caller::Recover(host) = &*caller else { return };
+            let Ok(request) = protocol::receive(request, &stream).await else { return };
             let account = match host.answer(request).await {
                 Ok(account) => Account { has_stopped: self.own.is_none(), ..account },
                 Err(reason) => Account { failure: Some(reason), ..Account::default() },
@@ -253,15 +360,14 @@ impl<S: Service> Service for Recoverable<S> {
 /// `recover`'s end of a connection to a node. Its errors are for people.
 #[derive(Clone)]
 pub struct Visit {
-    visited: Visited,
+    visited: Arc<Visited>,
     /// The node's answer to the first request.
     pub account: Account,
 }
 
-#[derive(Clone)]
 enum Visited {
     Node(Connection),
-    Local(Arc<dyn Host>),
+    Local(Box<dyn Host>),
 }
 
 impl Visit {
@@ -274,13 +380,18 @@ impl Visit {
     ) -> Result<Self, String> {
         let dialled = dialer.dial(address, &role.dns_name(), Bytes::new()).await;
         let (connection, _) = dialled.map_err(|error| protocol::explain(&error))?;
-        let visit = Self { visited: Visited::Node(connection), account: Account::default() };
+        let visit = Self { visited: Visited::Node(connection).into(), account: Account::default() };
         Ok(Self { account: visit.ask(first).await?, ..visit })
     }
 
     /// One to something in this process, which stands for a member.
     pub fn local(host: impl Host, account: Account) -> Self {
-        Self { visited: Visited::Local(Arc::new(host)), account }
+        Self { visited: Visited::Local(Box::new(host)).into(), account }
+    }
+
+    /// Whether the two are clones.
+    pub fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.visited, &other.visited)
     }
 
     /// The sound frames of one of a storage node's volumes, a few at a time.
@@ -322,14 +433,12 @@ impl Visit {
 
     /// Makes another request.
     pub async fn ask(&self, request: &Request) -> Result<Account, String> {
-        let connection = match &self.visited {
+        let connection = match &*self.visited {
             Visited::Node(connection) => connection,
             Visited::Local(host) => return host.answer(request.clone()).await,
         };
-        let (credit, end) = (Credit::Window, Some(Bytes::new()));
         let exchange = async {
-            let open = Open { credit, end, ..Open::new(request.encode_to_vec()) };
-            let stream = connection.open(open).await?;
+            let stream = protocol::open(request, Credit::Window, connection).await?;
             let body = protocol::receive_body(&stream).await?;
             stream.answer().await.map(|_| body)
         };

@@ -91,6 +91,7 @@ async fn restore(BackupArgs { file, keeper_config }: BackupArgs) -> anyhow::Resu
         Wishes {
             abandon: Vec::new(),
             backup: Some(file),
+            keeping: Default::default(),
             agree,
             is_asked: false,
             replace_token_key,

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::ensure;
-use keelhaul_admin::recovery::{self, Plan, Wishes};
+use keelhaul_admin::recovery::{self, Keeping, Plan, Wishes};
 
 use super::rotate::replace_token_key;
 use crate::remote::output;
@@ -21,15 +21,34 @@ pub(crate) struct Args {
     /// Take every shard back to this file of `catalog backup`, in place of what survives
     #[arg(long, value_name = "FILE")]
     backup: Option<PathBuf>,
+    /// Where the records wait to be loaded [default: `stores` if they take 1 GiB or more]
+    #[arg(long, value_name = "WHERE", conflicts_with = "backup")]
+    salvage: Option<Salvage>,
 }
 
-pub(crate) async fn run(Args { dir, yes, abandon, backup }: Args) -> anyhow::Result<()> {
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Salvage {
+    /// In one file, which is also a backup. Every record passes through this machine
+    File,
+    /// On the members that have them, which load their shards side by side
+    Stores,
+}
+
+pub(crate) async fn run(Args { dir, yes, abandon, backup, salvage }: Args) -> anyhow::Result<()> {
+    let keeping = match salvage {
+        None => Keeping::BySize,
+        Some(Salvage::File) => Keeping::File,
+        Some(Salvage::Stores) => Keeping::Stores,
+    };
     let agree = &|plan: &Plan| {
         output::line(plan)?;
         let is_agreed = yes || keelhaul_admin::ask("Recover?")? == Some(true);
         ensure!(is_agreed, "nothing has been changed; to go ahead without being asked, add --yes");
         Ok(())
     };
-    recovery::recover(&dir, Wishes { abandon, backup, agree, is_asked: !yes, replace_token_key })
-        .await
+    recovery::recover(
+        &dir,
+        Wishes { abandon, backup, keeping, agree, is_asked: !yes, replace_token_key },
+    )
+    .await
 }

@@ -7,7 +7,8 @@
 //! generation-N, retired-N    empty files; the highest number is the folder's generation, or else 0
 //! scratch/    files on their way in or out, which no start needs
 //! damaged/    a log and a store that failed their checksums, until the member has caught up
-//! kept/       a log and a store from another creation or generation, until an operator removes them
+//! kept/       a log and a store from another creation or generation, and the `salvage-N` that a recovery
+//!             loads from, until an operator removes them
 //! ```
 //!
 //! Only the names of files matter here, so there is no content that a flipped bit could change. No
@@ -20,6 +21,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 
 use super::{DiskLog, Memory, RocksStore, has_lost_name};
@@ -43,6 +45,8 @@ pub(crate) const OVERRIDE: &str = "proceed-without-proof";
 #[derive(Debug)]
 pub(crate) struct Folder {
     path: PathBuf,
+    /// Where its salvages are.
+    pub(crate) kept: PathBuf,
     last_number: AtomicU64,
     /// Keeps a second process out.
     lock: File,
@@ -68,8 +72,8 @@ impl Folder {
                 last_number = last_number.max(number);
             }
         }
-        let (path, last_number) = (path.to_owned(), last_number.into());
-        let folder = Self { path, last_number, lock, landmarks: Mutex::default() };
+        let (path, kept, last_number) = (path.to_owned(), path.join(KEPT), last_number.into());
+        let folder = Self { path, kept, last_number, lock, landmarks: Mutex::default() };
         // One that was left from earlier was not meant for this start.
         folder.take_override();
         Ok(folder)
@@ -227,6 +231,10 @@ impl Folder {
         Ok(())
     }
 
+    fn salvage_path(&self, number: u64) -> PathBuf {
+        self.kept.join(format!("salvage-{number}"))
+    }
+
     fn fresh(&self, kind: &str) -> PathBuf {
         self.path.join(format!("{kind}-{}", self.next_number()))
     }
@@ -337,6 +345,22 @@ impl Engine for Folder {
             sync(&self.path)?;
         }
         Ok(())
+    }
+
+    fn keep_salvage(&self, store: &RocksStore, number: u64) -> Result<(), DiskError> {
+        create_durably(&self.kept)?;
+        // RocksDB gives a checkpoint its name only when it is whole and synced.
+        store.checkpoint(&self.salvage_path(number))?;
+        Ok(sync(&self.kept)?)
+    }
+
+    fn salvage(self: &Arc<Self>, number: u64) -> Result<Option<RocksStore>, DiskError> {
+        let path = self.salvage_path(number);
+        path.try_exists()?.then(|| RocksStore::open_to_read(self, &path)).transpose()
+    }
+
+    fn table(&self, rows: Vec<(Bytes, Bytes)>) -> Result<Bytes, DiskError> {
+        RocksStore::table(self, rows)
     }
 
     fn renew_log(self: &Arc<Self>, config: &Config, store: &RocksStore) -> Result<(), DiskError> {

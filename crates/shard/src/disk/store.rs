@@ -115,13 +115,28 @@ impl RocksStore {
         Self::open(&self.folder, path, options, self.memory)
     }
 
+    /// Opens one that nobody writes, and changes none of its files.
+    pub(crate) fn open_to_read(folder: &Arc<Folder>, path: &Path) -> Result<Self, DiskError> {
+        let (memory, options) = (Memory::UNSERVED, options(Memory::UNSERVED));
+        Self::new(folder, DB::open_for_read_only(&options, path, false)?, options, memory)
+    }
+
     fn open(
         folder: &Arc<Folder>,
         path: &Path,
         options: Options,
         memory: Memory,
     ) -> Result<Self, DiskError> {
-        let db = Arc::new(DB::open(&options, path)?);
+        Self::new(folder, DB::open(&options, path)?, options, memory)
+    }
+
+    fn new(
+        folder: &Arc<Folder>,
+        db: DB,
+        options: Options,
+        memory: Memory,
+    ) -> Result<Self, DiskError> {
+        let db = Arc::new(db);
         let applied = read_applied(&db, ReadTier::All)?;
         Ok(Self {
             db,
@@ -187,9 +202,7 @@ impl RocksStore {
             rows.next();
         }
         writer.finish()?;
-        let file = std::fs::read(&path)?;
-        std::fs::remove_file(&path)?;
-        Ok(file.into())
+        take(&path)
     }
 
     /// Adds the keys of a table file, and takes the file.
@@ -224,11 +237,12 @@ impl RocksStore {
     /// Adds `rows`, which must be in order, as one table file and not through the log. It is for
     /// filling the store of a member that has never run, so that a large shard can be measured.
     pub fn load(&self, rows: impl IntoIterator<Item = (Bytes, Bytes)>) -> Result<(), DiskError> {
-        let (path, mut writer) = (self.folder.scratch()?, SstFileWriter::create(&self.options));
-        writer.open(&path)?;
-        rows.into_iter().try_for_each(|(key, value)| writer.put(key, value))?;
-        writer.finish()?;
-        self.ingest(&path)
+        self.ingest(&write_table(&self.folder, &self.options, rows)?)
+    }
+
+    /// A table file of `rows`, which must be in order.
+    pub(crate) fn table(folder: &Folder, rows: Vec<(Bytes, Bytes)>) -> Result<Bytes, DiskError> {
+        take(&write_table(folder, &options(Memory::UNSERVED), rows)?)
     }
 
     /// The memory in which its files' blocks are kept, in the cache or outside it.
@@ -416,6 +430,25 @@ impl Tier {
         }
         options
     }
+}
+
+fn write_table(
+    folder: &Folder,
+    options: &Options,
+    rows: impl IntoIterator<Item = (Bytes, Bytes)>,
+) -> Result<PathBuf, DiskError> {
+    let (path, mut writer) = (folder.scratch()?, SstFileWriter::create(options));
+    writer.open(&path)?;
+    rows.into_iter().try_for_each(|(key, value)| writer.put(key, value))?;
+    writer.finish()?;
+    Ok(path)
+}
+
+/// Reads a scratch file, and removes it.
+fn take(path: &Path) -> Result<Bytes, DiskError> {
+    let file = std::fs::read(path)?;
+    std::fs::remove_file(path)?;
+    Ok(file.into())
 }
 
 fn take_rows(rows: &mut DBRawIterator<'_>, limit: usize, max_bytes: Option<u32>) -> Vec<Row> {

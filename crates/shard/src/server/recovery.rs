@@ -14,7 +14,7 @@ use super::{Run, Server, blocking};
 use crate::Error;
 use crate::engine::{Database, Engine, Log};
 use crate::member::{DiskError, apply_whole_log};
-use crate::replica::show;
+use crate::shown::Shown;
 
 /// Sets the files of an earlier generation aside. Says whether the folder may serve `generation`.
 pub(crate) fn enter(folder: &impl Engine, generation: u64) -> io::Result<bool> {
@@ -44,7 +44,8 @@ impl<E: Engine> Holdings<E> {
     pub(super) fn host(&self) -> impl Host + use<E> {
         let (server, folder, log) = (self.server.clone(), self.folder.clone(), self.log.clone());
         let own = Self { server, folder, log, store: self.store.clone(), stop: self.stop.clone() };
-        Shown { own: Arc::new(own), whole: OnceCell::new() }
+        let shown = Shown::new(self.folder.clone(), self.server.config.node.clone());
+        Visited { own: Arc::new(own), whole: OnceCell::new(), shown }
     }
 
     /// Serves nothing but `recover`, until `shutdown`.
@@ -80,8 +81,9 @@ impl<E: Engine> Holdings<E> {
     }
 }
 
-struct Shown<E: Engine> {
+struct Visited<E: Engine> {
     own: Arc<Holdings<E>>,
+    shown: Shown<E>,
     whole: OnceCell<Fork<E::Database>>,
 }
 
@@ -98,27 +100,26 @@ impl<D: Database> Drop for Fork<D> {
     }
 }
 
-impl<E: Engine> Shown<E> {
-    async fn carry_out(
-        &self,
-        Request { retire, query, .. }: Request,
-    ) -> Result<Account, DiskError> {
-        let own = self.own.clone();
-        let account = blocking(move || own.account(retire)).await?;
-        let Some(query) = query else { return Ok(account) };
+impl<E: Engine> Visited<E> {
+    async fn whole(&self) -> Result<E::Database, DiskError> {
         let own = self.own.clone();
         let fork = move || {
             let mut fork = Fork(own.store.fork()?);
             apply_whole_log(&mut fork.0, &own.log, &own.log.stored()?).map(|()| fork)
         };
-        let store = self.whole.get_or_try_init(|| blocking(fork)).await?.0.clone();
-        let Account { found, last_write, .. } = blocking(move || show(&store, query)).await?;
-        Ok(Account { found, last_write, ..account })
+        Ok(self.whole.get_or_try_init(|| blocking(fork)).await?.0.clone())
     }
 }
 
-impl<E: Engine> Host for Shown<E> {
+impl<E: Engine> Host for Visited<E> {
     fn answer(&self, request: Request) -> BoxFuture<'_, Result<Account, String>> {
-        Box::pin(async { self.carry_out(request).await.map_err(|error| error.to_string()) })
+        let (own, retire) = (self.own.clone(), request.retire);
+        Box::pin(async move {
+            let account = blocking(move || own.account(retire)).await;
+            let Account { name, tenure, author, notes, .. } =
+                account.map_err(|it| it.to_string())?;
+            let shown = self.shown.answer(request, self.whole()).await?;
+            Ok(Account { name, tenure, author, notes, ..shown })
+        })
     }
 }

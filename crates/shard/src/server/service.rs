@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::join_all;
+use keelhaul_catalog::is_for_a_load;
 use keelhaul_catalog::transport::Fault;
 use keelhaul_catalog::transport::remote::protocol::{
     self, Found, Gauge, Operation, Proof, Query, Read, Request, Response,
@@ -63,10 +64,12 @@ impl<E: Engine> Service for Run<E> {
         let own = self.server.settings.shard;
         let introduction =
             protocol::Hello::decode(&*hello.payload).ok().filter(|it| it.shard == own);
-        let is_operator = introduction.as_ref().is_some_and(|it| it.is_client)
-            && self.server.config.members.iter().any(|member| member.name == peer.name);
+        let is_client = introduction.as_ref().is_some_and(|it| it.is_client);
+        let is_operator =
+            is_client && self.server.config.members.iter().any(|member| member.name == peer.name);
         let caller = match peer.role {
             Role::Catalog if is_operator => Caller::Operator,
+            Role::Catalog if is_client => Caller::Courier,
             Role::Catalog if introduction.as_ref().is_some_and(|it| it.brings_notes) => {
                 Caller::Neighbour
             }
@@ -92,7 +95,7 @@ impl<E: Engine> Service for Run<E> {
         match &session.caller {
             Caller::Member(.., raft_thread) => raft_thread.as_ref(),
             Caller::Writer(thread) => thread.as_deref(),
-            Caller::Reader | Caller::Operator | Caller::Neighbour => None,
+            Caller::Reader | Caller::Operator | Caller::Courier | Caller::Neighbour => None,
         }
     }
 
@@ -138,6 +141,7 @@ impl<E: Engine> Run<E> {
         let told = request
             .levels
             .filter(|_| matches!(session.caller, Caller::Writer(_) | Caller::Member(..)));
+        let generation = self.server.config.node.generation;
         let result = match (&request.operation, &session.caller) {
             _ if let Some(Err(misfit)) = told.map(level::learn) => {
                 Err(Fault::Unavailable(misfit.to_string()))
@@ -167,6 +171,11 @@ impl<E: Engine> Run<E> {
             }
             (Some(Operation::Read(read)), Caller::Reader) if is_for_anybody(&read.queries) => {
                 // A mark can stop the shard, and this role may change nothing.
+                self.carry_out(Request { shown: None, ..request }, session).await
+            }
+            (Some(Operation::Execute(execute)), Caller::Courier | Caller::Operator)
+                if execute.commands.iter().all(|it| is_for_a_load(it, generation)) =>
+            {
                 self.carry_out(Request { shown: None, ..request }, session).await
             }
             // It can do no more harm with this than with a note.

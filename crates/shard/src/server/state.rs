@@ -118,6 +118,8 @@ pub(super) enum Caller {
     Reader,
     /// An operator, with a member's certificate.
     Operator,
+    /// A member of another shard, which may load its salvage here while a recovery lasts.
+    Courier,
     /// A member of another shard, which only leaves its notes here.
     Neighbour,
     /// Another member. If the connection is its link, this has the thread that is to serve it.

@@ -128,7 +128,12 @@ impl World {
         machine.kill();
         self.configure(machine);
         if machine.role == Some(Role::Catalog) {
-            machine.disk.replace(Some(self.new_member_disk(machine.device())));
+            let new = self.new_member_disk(machine.device());
+            if let (Some(Disk::Catalog(old)), Disk::Catalog(new)) =
+                (machine.disk.replace(Some(new.clone())), new)
+            {
+                new.keep_salvages_of(&old);
+            }
         }
     }
 

@@ -1,21 +1,21 @@
 //! Turns a backup's rows into those of one new range.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use keelhaul_model::object::{ChangeKind, ObjectInfo};
-use keelhaul_model::{Stamp, Version, now_ms};
+use keelhaul_model::{BucketId, Stamp, Version, now_ms};
 
 use super::buckets::Buckets;
 use super::file::Row;
 use super::restrictions::Retentions;
 use crate::format::commands::Entry;
 use crate::format::footprint::Footprint;
-use crate::format::guard::Dates;
 use crate::format::keys::{self, Space};
 use crate::format::records::{Bucket, BucketState, FeedEntry, Kept, Receipt, Record};
-use crate::format::usage::{Sums, TallyKeys};
+use crate::format::usage::TallyKeys;
+use crate::transport::recovery::Carried;
 use crate::{Error, Referrer, format};
 
 /// Where each range's time begins. It leaves room for the stamps of objects that are 100 years old.
@@ -23,38 +23,22 @@ pub(super) const START_MS: u64 = 100 * 365 * 86_400_000;
 
 /// What all ranges go by.
 pub(super) struct Rules {
-    pub(super) buckets: Buckets,
+    pub(super) states: BTreeMap<BucketId, BucketState>,
     pub(super) retentions: Retentions,
     pub(super) leap: u64,
 }
 
 pub(super) struct Conversion {
-    rules: Arc<Rules>,
-    range_start: Bytes,
-    tallies: Sums,
-    /// The next number in each bucket's feed.
-    feed_ends: HashMap<u64, u64>,
-    /// Of the records, in case every clock here is behind the gateways'.
-    pub(super) dates: Dates,
+    pub(super) rules: Arc<Rules>,
+    pub(super) range_start: Bytes,
+    pub(super) carried: Carried,
 }
 
 impl Conversion {
-    /// The `past` is refused in any case.
-    pub(super) fn new(rules: Arc<Rules>, range_start: Bytes, past: Dates) -> Self {
-        Self {
-            rules,
-            range_start,
-            tallies: Sums::default(),
-            feed_ends: HashMap::new(),
-            dates: past,
-        }
-    }
-
     /// What comes before the rows.
     pub(super) fn first_writes(&self) -> Vec<Entry> {
-        let Rules { buckets, leap, .. } = &*self.rules;
-        let states =
-            buckets.states.iter().filter(|it| it.1.versioning.is_some() || it.1.is_closed());
+        let Rules { states, leap, .. } = &*self.rules;
+        let states = states.iter().filter(|it| it.1.versioning.is_some() || it.1.is_closed());
         Vec::from_iter(states.map(|(id, state)| {
             let state = BucketState { feed_start: *leap, feed_end: *leap, ..*state };
             Entry::new(keys::bucket_state(&self.range_start, *id), Some(&state))
@@ -64,31 +48,29 @@ impl Conversion {
     /// And after them.
     pub(super) fn last_writes(&self) -> Vec<Entry> {
         let keys = TallyKeys(&self.range_start);
-        self.tallies.iter().flat_map(|(id, usage)| keys.first_rows(id, usage)).collect()
+        self.carried.tallies.iter().flat_map(|(id, usage)| keys.first_rows(id, usage)).collect()
     }
 
     /// Also says how many objects they are.
     pub(super) fn writes(&mut self, rows: Vec<Row>) -> Result<(Vec<Entry>, u64), Error> {
         let (rules, mut writes, mut objects) = (self.rules.clone(), Vec::new(), 0);
-        let Rules { buckets, retentions, leap } = &*rules;
         for Row { key, value, age_ms } in rows {
             if is_by_position(&key) {
                 // Its bucket was lost, or was made and deleted while the backup ran.
-                let state = buckets.states.get(&keys::owner_at(&key[1..])?.bucket_id);
+                let state = rules.states.get(&keys::owner_at(&key[1..])?.bucket_id);
                 if state.is_none_or(|it| it.is_closed() && key[0] != Space::Receipt as u8) {
                     continue;
                 }
             }
-            let Some(value) = after_restore(&key, &value, age_ms, *leap, (buckets, retentions))?
-            else {
+            let Some(value) = after_restore(&key, &value, age_ms, &rules)? else {
                 continue;
             };
             if let Some(bucket_id) = Footprint::space_of(&key).and(keys::bucket_id_at(&key[1..])) {
-                self.tallies.add(bucket_id, Footprint::of(&key, Some(&value))?.usage);
+                self.carried.tallies.add(bucket_id, Footprint::of(&key, Some(&value))?.usage);
             }
             if key[0] == Space::Object as u8 {
                 let info = format::decode::<Record>(&value)?.info;
-                self.dates.insert(info.modified_ms, now_ms());
+                self.carried.dates.insert(info.modified_ms, now_ms());
                 writes.extend(self.feed(&key, info)?.into_iter().flatten());
                 objects += 1;
             }
@@ -100,7 +82,7 @@ impl Conversion {
     /// The writes that add a restored object to its bucket's feed, if that has one.
     fn feed(&mut self, key: &[u8], info: ObjectInfo) -> Result<Option<[Entry; 2]>, Error> {
         let (owner, leap) = (keys::owner_at(&key[1..])?, self.rules.leap);
-        let state = self.rules.buckets.states[&owner.bucket_id];
+        let state = self.rules.states[&owner.bucket_id];
         if !state.has_feed {
             return Ok(None);
         }
@@ -108,7 +90,7 @@ impl Conversion {
         let (name, kind) = (owner.name, ChangeKind::Put.into());
         let (stamp_ms, version) = (Stamp(START_MS), Version(version));
         let entry = FeedEntry { stamp_ms, name, kind, version, size, modified_ms };
-        let end = self.feed_ends.entry(owner.bucket_id.0).or_insert(leap);
+        let end = self.carried.feed_ends.entry(owner.bucket_id.0).or_insert(leap);
         let entry_key = keys::feed_entry(&self.range_start, owner.bucket_id, *end);
         *end += 1;
         let state = BucketState { feed_start: leap, feed_end: *end, ..state };
@@ -127,14 +109,14 @@ fn after_restore(
     key: &[u8],
     value: &Bytes,
     age_ms: u64,
-    leap: u64,
-    (buckets, retentions): (&Buckets, &Retentions),
+    rules: &Rules,
 ) -> Result<Option<Bytes>, Error> {
+    let (Rules { states, retentions, .. }, leap) = (rules, rules.leap);
     let stamp_ms = Stamp(START_MS.saturating_sub(age_ms));
     if key[0] == Space::Object as u8 {
         let mut record: Record = format::decode(value)?;
         retentions.extend(key, &mut record.info)?;
-        if buckets.states[&keys::owner_at(&key[1..])?.bucket_id].versioning.is_some() {
+        if states[&keys::owner_at(&key[1..])?.bucket_id].versioning.is_some() {
             record.info.renumber(leap);
         }
         (record.info.version, record.stamp_ms) = (leap, stamp_ms);

@@ -6,6 +6,9 @@
 //! ```
 //!
 //! From format 3, rows are numbered on from the format's number, so that the checksums cover that too.
+//!
+//! A salvage that has left its records in [parcels](super::parcel) begins with "KEELHAUL SALVAGE", so that no
+//! program takes it for a backup of an empty catalog.
 
 use std::io::{self, Read, Write};
 
@@ -17,6 +20,7 @@ use prost::Message;
 use super::error::BackupError;
 
 const MAGIC: &[u8; 16] = b"KEELHAUL CATALOG";
+const MAGIC_OF_PARCELS: &[u8; 16] = b"KEELHAUL SALVAGE";
 /// Format 1 had no kept versions, 2 no dates of retentions, 3 no rows of mirrors' places, and 4 no level. They are read in
 /// the same way.
 const FORMAT: u32 = Formats::at(level::OWN).backup;
@@ -49,8 +53,16 @@ impl Writer<Vec<u8>> {
 }
 
 impl<W: Write> Writer<W> {
-    pub(crate) fn start(mut out: W) -> io::Result<Self> {
-        out.write_all(&[&MAGIC[..], &FORMAT.to_be_bytes()].concat())?;
+    pub(crate) fn start(out: W) -> io::Result<Self> {
+        Self::start_with(out, MAGIC)
+    }
+
+    pub(crate) fn start_for_parcels(out: W) -> io::Result<Self> {
+        Self::start_with(out, MAGIC_OF_PARCELS)
+    }
+
+    fn start_with(mut out: W, magic: &[u8; 16]) -> io::Result<Self> {
+        out.write_all(&[&magic[..], &FORMAT.to_be_bytes()].concat())?;
         Ok(Self { out, rows: FORMAT })
     }
 
@@ -60,6 +72,10 @@ impl<W: Write> Writer<W> {
         self.out.write_all(&(row.len() as u32).to_be_bytes())?;
         self.out.write_all(&row)?;
         self.out.write_all(&(crc32c(&row) ^ self.rows).to_be_bytes())
+    }
+
+    pub(crate) fn add_all(&mut self, rows: Vec<Row>) -> io::Result<()> {
+        rows.into_iter().try_for_each(|row| self.add(row))
     }
 
     /// Adds all the rows that a [`Writer::aside`] has been given.
@@ -94,7 +110,7 @@ impl<R: Read> Reader<R> {
         let (mut reader, mut magic) = (Self { input, rows: 0 }, [0; 16]);
         reader.fill(&mut magic)?;
         match reader.number()? {
-            _ if magic != *MAGIC => Err(BackupError::Damaged),
+            _ if ![MAGIC, MAGIC_OF_PARCELS].contains(&&magic) => Err(BackupError::Damaged),
             1 | 2 => Ok(reader),
             rows @ 3..=FORMAT => Ok(Self { rows, ..reader }),
             format => Err(BackupError::NewerFormat(format)),

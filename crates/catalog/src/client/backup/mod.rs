@@ -4,15 +4,18 @@
 
 mod buckets;
 mod conversion;
+mod courier;
 mod error;
 pub(crate) mod file;
+mod loader;
+mod parcel;
 mod restore;
 mod restrictions;
 mod salvage;
 mod successors;
 mod versions;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -26,8 +29,12 @@ use keelhaul_model::{GroupId, now_ms};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::buckets::Buckets;
+pub use self::courier::{Couriers, Stores};
 pub use self::error::BackupError;
 use self::file::{Reader, Row, Writer};
+pub use self::loader::is_for_a_load;
+pub use self::parcel::Home;
+use self::parcel::{Holders, PARCEL, Parcel};
 pub(super) use self::restore::restore;
 use self::restrictions::{Retentions, narrow, publishes};
 pub use self::salvage::Salvage;
@@ -37,6 +44,7 @@ use super::history::History;
 use super::router::{Bounds, Router, Scan};
 use crate::format::keys::{MAP, NamePosition, Space};
 use crate::format::records::{Kept, Receipt, Record};
+use crate::transport::recovery::Visit;
 use crate::{Error, Referrer, format};
 
 /// For each read or write. More makes a backup quicker, and clients' commands wait longer behind
@@ -55,6 +63,10 @@ impl Progress {
 
     fn add(&self, objects: u64) {
         self.0.fetch_add(objects, Relaxed);
+    }
+
+    fn take_back(&self, objects: u64) {
+        self.0.fetch_sub(objects, Relaxed);
     }
 }
 
@@ -167,7 +179,9 @@ async fn copy_versions(
     while let Some(from) = next {
         let bounds = Bounds { space: Space::Object, from: &from, until: None, limit: BATCH_ROWS };
         let (versions, scan) = history.read(router, bounds).await?;
-        count += rows.add(writer, versions, |stamp_ms| scan.age(stamp_ms))?;
+        let (page, objects) = rows.of_all(versions, |stamp_ms| scan.age(stamp_ms));
+        writer.add_all(page)?;
+        count += objects;
         next = scan.next;
     }
     Ok(count)
@@ -190,6 +204,9 @@ pub struct Backup<R> {
     successors: Successors,
     /// Of keys that are known to have been used since: the last in each minute.
     used_dates: BTreeMap<u64, u64>,
+    /// The records that are not in the file.
+    parcels: Vec<Parcel>,
+    holders: Holders,
     file: R,
 }
 
@@ -204,13 +221,19 @@ impl<R: Read> Backup<R> {
         mut visit: impl FnMut(&Bytes, &Bytes) -> Result<(), Error>,
     ) -> Result<Self, BackupError> {
         let (mut buckets, mut schemes, mut objects) = (Buckets::default(), BTreeMap::new(), 0);
-        let mut sum = BodySum::default();
+        let (mut sum, mut parcels) = (BodySum::default(), Vec::new());
         let (mut reader, mut map, mut highest) = (Reader::start(&mut file)?, None, 0);
         while let Some(Row { key, value, .. }) = reader.next()? {
             map = (key == MAP).then(|| format::decode(&value)).transpose()?;
             buckets.observe(&key, &value)?;
             visit(&key, &value)?;
             [&key, &value].into_iter().for_each(|bytes| sum.update(bytes));
+            if key == PARCEL {
+                let parcel: Parcel = format::decode(&value)?;
+                objects += parcel.objects;
+                schemes.extend(parcel.schemes());
+                parcels.push(parcel);
+            }
             let Some(Record { info, layout, .. }) = record_in(&key, &value)? else { continue };
             objects += u64::from(key[0] == Space::Object as u8);
             highest = info.version.max(highest);
@@ -223,7 +246,7 @@ impl<R: Read> Backup<R> {
             return Err(Error::Invalid(Misfit::TooOld { own, cluster }.to_string()).into());
         }
         let (highest, checksum) = (highest.max(map.epoch.0), sum.checksum);
-        let (retentions, successors, used_dates) = Default::default();
+        let (retentions, successors, used_dates, holders) = Default::default();
         Ok(Self {
             map,
             schemes,
@@ -234,6 +257,8 @@ impl<R: Read> Backup<R> {
             retentions,
             successors,
             used_dates,
+            parcels,
+            holders,
             file,
         })
     }
@@ -250,6 +275,8 @@ impl<R: Read> Backup<R> {
             retentions,
             successors,
             used_dates,
+            parcels,
+            holders,
             ..
         } = self;
         Backup {
@@ -262,6 +289,8 @@ impl<R: Read> Backup<R> {
             retentions,
             successors,
             used_dates,
+            parcels,
+            holders,
             file: (),
         }
     }
@@ -290,6 +319,16 @@ impl<R> Backup<R> {
         revocations.retain(|it| !later.map.policy.revocations.contains(it));
         revocations.extend(later.map.policy.revocations.iter().cloned());
         Ok(later)
+    }
+
+    /// The addresses at which records that are not in the file were left. Only a large salvage has any.
+    pub fn homes(&self) -> BTreeSet<&str> {
+        self.parcels.iter().flat_map(|it| &it.holders).map(String::as_str).collect()
+    }
+
+    /// Has the load use `holder` for what was left at one of those addresses.
+    pub fn reach_home(&mut self, address: &str, holder: Visit) {
+        self.holders.insert(address.to_owned(), holder);
     }
 
     /// For when nobody can tell which buckets have been made private since.

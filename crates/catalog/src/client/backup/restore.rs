@@ -13,24 +13,25 @@ use std::collections::BTreeSet;
 use std::io::{Read, Seek};
 use std::sync::Arc;
 
-use futures::channel::mpsc;
 use futures::future::{join_all, try_join_all};
-use futures::{SinkExt, StreamExt};
-use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::level;
+use keelhaul_model::cluster::{ClusterMap, KeyRange};
 use keelhaul_model::{Epoch, Version, now_ms};
+use tokio::sync::mpsc;
 
 use super::buckets::Buckets;
-use super::conversion::{Conversion, Rules, START_MS, is_by_position};
+use super::conversion::{Conversion, Rules, is_by_position};
 use super::file::{Reader, Row};
-use super::{BATCH_ROWS, Backup, BackupError, Progress, on_any_thread};
-use crate::Error;
+use super::loader::{Batch, Loader, is_loading, set_guard};
+use super::{BATCH_ROWS, Backup, BackupError, Progress};
+use crate::format;
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::{Dates, Guard, Restored};
 use crate::format::keys::{DRAFT_MAP, LAST_BUCKET_ID, MAP_EPOCH, RESTORING, ROOT_GUARD, Space};
 use crate::format::records::Counter;
 use crate::map::routes::{Range, Routes};
 use crate::map::{self, Maps};
+use crate::transport::recovery::Carried;
 use crate::transport::{MemberStatus, Query};
 
 /// The dates up to the latest clock are refused, so a member that is ahead by more than this would
@@ -42,12 +43,12 @@ const QUEUED_BATCHES: usize = 8;
 
 pub(crate) async fn restore(
     maps: &Maps,
-    Backup { map, mut buckets, retentions, successors, used_dates, mut file, .. }: Backup<
-        impl Read + Seek,
-    >,
+    backup: Backup<impl Read + Seek>,
     leap: u64,
     progress: &Progress,
 ) -> Result<(), BackupError> {
+    let Backup { map, mut buckets, retentions, successors, used_dates, mut file, .. } = backup;
+    let (parcels, holders) = (&backup.parcels, &backup.holders);
     if maps.exists().await? && maps.refresh().await?.origin == leap {
         return Ok(());
     }
@@ -61,19 +62,30 @@ pub(crate) async fn restore(
     map::witnesses::enlist(maps, &map).await?;
     reserve(maps, &routes, leap).await?;
 
-    // Each batch compares this guard and counts in it, so one that arrives late does nothing, even if it is
-    // of an earlier run.
-    let loading = Guard { floor: Version(leap), feed_origin: rand::random(), ..Guard::default() };
-    try_join_all(routes.ranges.iter().map(|range| set_guard(maps, range, &loading))).await?;
+    let rules = Arc::new(Rules { states: buckets.states.clone(), retentions, leap });
+    let begin = async |(range, listed): (&Arc<Range>, &KeyRange)| {
+        let carried = Carried { dates: past.clone(), ..Carried::default() };
+        let (rules, range_start) = (rules.clone(), range.start.clone());
+        let mut conversion = Conversion { rules, range_start, carried };
+        let first = Batch::plain(conversion.first_writes(), 0);
+        Loader::take_over(maps, range, leap).await?.write(first).await?;
+        let shard = map.shards.iter().find(|it| it.id == listed.shard);
+        let to = (&**range, shard.expect("the routes have been made from this map"));
+        for parcel in parcels {
+            conversion.carried = parcel.deliver(maps, holders, to, &conversion, progress).await?;
+        }
+        Ok::<_, BackupError>((Loader::take_over(maps, range, leap).await?, conversion))
+    };
+    let begun = try_join_all(routes.ranges.iter().zip(map.ranges.iter()).map(begin)).await?;
     file.rewind()?;
-    let rules = Arc::new(Rules { buckets, retentions, leap });
     let (queues, rows): (Vec<_>, Vec<_>) =
         routes.ranges.iter().map(|_| mpsc::channel(QUEUED_BATCHES)).unzip();
-    let loaders = routes.ranges.iter().zip(rows).map(|(range, rows)| {
-        let conversion = Conversion::new(rules.clone(), range.start.clone(), past.clone());
-        load(maps, (range, &loading), conversion, rows, progress)
+    let loaders = begun.into_iter().zip(rows).map(async |((mut loader, conversion), rows)| {
+        let conversion = loader.load(conversion, rows, None, progress).await?;
+        loader.write(Batch::plain(conversion.last_writes(), 0)).await?;
+        Ok(conversion.carried.dates)
     });
-    let dealer = deal(successors.rows(Reader::start(file)?), &routes, queues, &rules.buckets);
+    let dealer = deal(successors.rows(Reader::start(file)?), &routes, queues, &buckets);
     let (dates, ()) = futures::try_join!(try_join_all(loaders), dealer)?;
     dates.iter().for_each(|it| past.include(it, now_ms()));
     let restored = Some(Restored { origin: map.origin, earlier_dates: past });
@@ -106,12 +118,14 @@ async fn latest_clock_ms(routes: &Routes) -> Result<u64, BackupError> {
     Ok(latest_ms)
 }
 
-/// Marks the root as being restored with this leap, if it is, or if all shards are empty.
+/// Marks the root as being restored with this leap, if it is, or if no shard has anything but part of such a load.
 async fn reserve(maps: &Maps, routes: &Routes, leap: u64) -> Result<(), BackupError> {
     let mut is_used = false;
     for range in &routes.ranges {
         let guards = Query::span(Space::Guard.key(&[]), Space::Guard.end(), Some(1));
-        is_used |= !range.shard.read(guards, &mut maps.retry()).await?.rows.is_empty();
+        for (_, guard) in range.shard.read(guards, &mut maps.retry()).await?.rows {
+            is_used |= !is_loading(&format::decode(&guard)?, leap);
+        }
     }
     let (root, mark) = (&maps.root.shard, Counter { value: leap });
     if !is_used {
@@ -123,74 +137,11 @@ async fn reserve(maps: &Maps, routes: &Routes, leap: u64) -> Result<(), BackupEr
     if is_ours { Ok(()) } else { Err(BackupError::NotEmpty) }
 }
 
-/// A guard that is to serve starts its range's time.
-async fn set_guard(maps: &Maps, range: &Range, guard: &Guard) -> Result<(), Error> {
-    let (key, retry, mut sent) = (&range.guard_key, &mut maps.retry(), None);
-    loop {
-        let mut answer = range.shard.read(Query::keys([key.clone()]), retry).await?;
-        let stored = Entry { key: key.clone(), value: answer.values.pop().flatten() };
-        // A swap whose answer was lost is sent again, and then fails against its own write.
-        if sent.as_ref() == Some(&stored) {
-            return Ok(());
-        }
-        let offset_ms = START_MS.wrapping_sub(answer.clock.stamp_ms()).cast_signed();
-        let offset_ms = if guard.epoch == Epoch(0) { 0 } else { offset_ms };
-        let write = Entry::new(key.clone(), Some(&Guard { offset_ms, ..guard.clone() }));
-        let (checks, writes) = (vec![stored], vec![sent.insert(write).clone()]);
-        if range.shard.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
-            return Ok(());
-        }
-    }
-}
-
-/// Converts a range's rows while it writes those before them. Gives the dates that the range is to refuse.
-async fn load(
-    maps: &Maps,
-    (range, loading): (&Range, &Guard),
-    mut conversion: Conversion,
-    mut rows: mpsc::Receiver<Vec<Row>>,
-    progress: &Progress,
-) -> Result<Dates, BackupError> {
-    let (mut converted, mut batches) = mpsc::channel(0);
-    let convert = on_any_thread(async move {
-        // A queue is closed only if the other end has failed.
-        let _ = converted.feed((conversion.first_writes(), 0)).await;
-        while let Some(rows) = rows.next().await {
-            let _ = converted.feed(conversion.writes(rows)?).await;
-        }
-        let _ = converted.feed((conversion.last_writes(), 0)).await;
-        Ok(conversion.dates)
-    });
-    // In order, since later batches write some rows again, such as the end of a feed.
-    let write = async {
-        let (key, mut guard) = (&range.guard_key, loading.clone());
-        while let Some((writes, objects)) = batches.next().await {
-            for writes in writes.chunks(2 * BATCH_ROWS) {
-                let checks = vec![Entry::new(key.clone(), Some(&guard))];
-                guard.feed_origin = guard.feed_origin.wrapping_add(1);
-                let writes = [writes, &[Entry::new(key.clone(), Some(&guard))]].concat();
-                if !range
-                    .shard
-                    .swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry())
-                    .await?
-                    && range.shard.get(key.clone(), &mut maps.retry()).await?.as_ref()
-                        != Some(&guard)
-                {
-                    return Err(BackupError::NotEmpty);
-                }
-            }
-            progress.add(objects);
-        }
-        Ok(())
-    };
-    Ok(futures::try_join!(convert, write)?.0)
-}
-
 /// Gives each row to the queue of its range.
 async fn deal(
     rows: impl Iterator<Item = Result<Row, BackupError>>,
     routes: &Routes,
-    mut queues: Vec<mpsc::Sender<Vec<Row>>>,
+    queues: Vec<mpsc::Sender<Vec<Row>>>,
     buckets: &Buckets,
 ) -> Result<(), BackupError> {
     let mut batches = vec![(Vec::new(), 0); queues.len()];
@@ -206,11 +157,11 @@ async fn deal(
         *bytes += 2 * row.key.len() + row.value.len();
         batch.push(row);
         if batch.len() >= 2 * BATCH_ROWS || *bytes >= BATCH_BYTES {
-            let _ = queues[at].feed(std::mem::take(&mut batches[at]).0).await;
+            let _ = queues[at].send(std::mem::take(&mut batches[at]).0).await;
         }
     }
-    for (queue, (batch, _)) in queues.iter_mut().zip(batches) {
-        let _ = queue.feed(batch).await;
+    for (queue, (batch, _)) in queues.iter().zip(batches) {
+        let _ = queue.send(batch).await;
     }
     Ok(())
 }
@@ -233,7 +184,7 @@ fn map_after_restore(mut map: ClusterMap, leap: u64) -> ClusterMap {
 #[cfg(test)]
 mod tests {
     use keelhaul_model::ShardId;
-    use keelhaul_model::cluster::{KeyRange, Shard, Topology};
+    use keelhaul_model::cluster::{Shard, Topology};
 
     use super::*;
 

@@ -19,6 +19,7 @@ use tokio::sync::mpsc;
 
 use super::buckets::Buckets;
 use super::file::{Row, Writer};
+use super::parcel::{Home, PARCEL, Parcel};
 use super::versions::VersionRows;
 use super::{BATCH_ROWS, Backup, BackupError, Progress, on_any_thread};
 use crate::client::history::History;
@@ -29,7 +30,7 @@ use crate::format::records::{Arrival, Bucket, BucketState, Counter, Receipt};
 use crate::format::{self, decode};
 use crate::map::rows::Head;
 use crate::transport::Query;
-use crate::transport::recovery::Visit;
+use crate::transport::recovery::{Contents, Visit};
 use crate::transport::remote::protocol::{self, Found};
 
 /// So many partitions are read at once, or one for each range if that is more.
@@ -51,7 +52,7 @@ enum Root {
 
 /// The positions that one member has.
 #[derive(Clone)]
-struct Part {
+pub(super) struct Part {
     member: Visit,
     start: Bytes,
     end: Option<Bytes>,
@@ -157,11 +158,43 @@ impl Salvage {
         Ok(buckets)
     }
 
+    /// The members whose records it takes.
+    pub fn members(&self) -> Vec<&Visit> {
+        let mut members = Vec::<&Visit>::new();
+        for Part { member, .. } in &self.ranges {
+            if !members.iter().any(|it| it.is(member)) {
+                members.push(member);
+            }
+        }
+        members
+    }
+
+    /// About how much room the records of its objects take in their stores.
+    pub async fn bytes(&self) -> Result<u64, BackupError> {
+        let gauge = async |part: &Part, space: Space| {
+            let found = part.page(space, space.key(&part.start), 0).await?;
+            Ok::<_, BackupError>(found.gauge.map_or(0, |it| it.bytes))
+        };
+        let spaces = |part| [Space::Object, Space::Kept].map(|space| gauge(part, space));
+        Ok(try_join_all(self.ranges.iter().flat_map(spaces)).await?.into_iter().sum())
+    }
+
     /// Writes it all as a backup, which also has the receipts. The ranges are read and encoded side by side.
     pub async fn write(&self, out: impl Write, progress: &Progress) -> Result<(), BackupError> {
-        let (mut writer, (pages, mut encoded)) = (Writer::start(out)?, mpsc::channel(1));
+        self.write_beside(&[], out, progress).await
+    }
+
+    /// The same, but the records of the members that have `homes` stay there.
+    pub async fn write_beside(
+        &self,
+        homes: &[Home],
+        out: impl Write,
+        progress: &Progress,
+    ) -> Result<(), BackupError> {
+        let start = if homes.is_empty() { Writer::start } else { Writer::start_for_parcels };
+        let (mut writer, (pages, mut encoded)) = (start(out)?, mpsc::channel(1));
         if let Root::Backup(known) = &self.root {
-            known.rows().into_iter().try_for_each(|it| writer.add(it))?;
+            writer.add_all(known.rows())?;
         }
         let append = async {
             while let Some(page) = encoded.recv().await {
@@ -169,7 +202,7 @@ impl Salvage {
             }
             Ok(())
         };
-        futures::try_join!(self.copy(Pages(pages), progress), append)?;
+        futures::try_join!(self.copy(homes, Pages::Encoded(pages), progress), append)?;
         let restored = Some(Restored { backup_ms: now_ms(), audited: false });
         let mut map = self.map.clone();
         map.keeper.restored = restored;
@@ -177,7 +210,12 @@ impl Salvage {
         Ok(writer.finish()?)
     }
 
-    async fn copy(&self, pages: Pages, progress: &Progress) -> Result<(), BackupError> {
+    async fn copy(
+        &self,
+        homes: &[Home],
+        pages: Pages,
+        progress: &Progress,
+    ) -> Result<(), BackupError> {
         if let Root::Member(root) = &self.root {
             for space in Buckets::SPACES.into_iter().chain([Space::BucketReceipt]) {
                 root.copy(space, &pages).await?;
@@ -185,32 +223,49 @@ impl Salvage {
         }
         let buckets = self.buckets().await?;
         try_join_all(self.ranges.iter().map(|it| it.copy_versioning(&buckets, &pages))).await?;
-        let parts =
-            self.ranges.iter().flat_map(|it| it.by_partition(self.map.partitions).enumerate());
-        let mut parts = Vec::from_iter(parts);
+        let home_of = |part: &Part| homes.iter().find(|it| it.member.is(&part.member));
+        let parcels = self.ranges.iter().filter_map(|part| {
+            let (home, known_groups) = (home_of(part)?, self.map.groups.len() as u32);
+            Some(Parcel::check(home, part.contents(home.store), known_groups, progress))
+        });
+        let row = |it: &Parcel| Row { key: PARCEL, value: format::encode(it), age_ms: 0 };
+        pages.send(try_join_all(parcels).await?.iter().map(row).collect()).await?;
+
+        let ranges = self.ranges.iter().filter(|it| home_of(it).is_none());
+        let mut parts =
+            Vec::from_iter(ranges.flat_map(|it| it.by_partition(self.map.partitions).enumerate()));
         // The ranges take turns, so that a load finds work for every shard in each stretch of the file.
         parts.sort_by_key(|(turn, _)| *turn);
         let copy = |(_, part): (usize, Part)| {
             let (pages, progress) = (pages.clone(), progress.clone());
-            on_any_thread(async move {
-                part.copy_versions(&pages, &progress).await?;
-                part.copy(Space::Receipt, &pages).await?;
-                part.copy(Space::OldReceipt, &pages).await
-            })
+            on_any_thread(async move { part.copy_all(&pages, &progress).await })
         };
         let parallel = self.ranges.len().max(LEAST_PARALLEL);
         stream::iter(parts).map(copy).buffer_unordered(parallel).try_collect().await
     }
 }
 
-/// Takes encoded rows to the file.
+/// Takes the rows that have been read.
 #[derive(Clone)]
-struct Pages(mpsc::Sender<Writer<Vec<u8>>>);
+pub(super) enum Pages {
+    /// To the file.
+    Encoded(mpsc::Sender<Writer<Vec<u8>>>),
+    /// To a courier.
+    Rows(mpsc::Sender<Vec<Row>>),
+}
 
 impl Pages {
-    async fn send(&self, rows: Writer<Vec<u8>>) {
-        // If the file has failed, that ends the salvage.
-        let _ = self.0.send(rows).await;
+    /// If the other end has failed, that ends the reading.
+    async fn send(&self, rows: Vec<Row>) -> Result<(), BackupError> {
+        match self {
+            Self::Encoded(pages) => {
+                let mut writer = Writer::aside();
+                writer.add_all(rows)?;
+                let _ = pages.send(writer).await;
+            }
+            Self::Rows(pages) => drop(pages.send(rows).await),
+        }
+        Ok(())
     }
 }
 
@@ -276,6 +331,30 @@ impl Part {
         }
     }
 
+    pub(super) fn of(store: Visit, Contents { start, end, guard, .. }: Contents) -> Self {
+        Self { start, end, guard, ..Self::whole(&store) }
+    }
+
+    fn contents(&self, store: u64) -> Contents {
+        Contents {
+            store,
+            start: self.start.clone(),
+            end: self.end.clone(),
+            guard: self.guard.clone(),
+        }
+    }
+
+    /// All that is keyed by position, and that a new generation keeps.
+    pub(super) async fn copy_all(
+        &self,
+        pages: &Pages,
+        progress: &Progress,
+    ) -> Result<(), BackupError> {
+        self.copy_versions(pages, progress).await?;
+        self.copy(Space::Receipt, pages).await?;
+        self.copy(Space::OldReceipt, pages).await
+    }
+
     fn age(&self, page: &Found, stamp_ms: Stamp) -> Duration {
         self.guard.age(Clock { now_ms: page.clock_ms, period_ms: 0 }, stamp_ms)
     }
@@ -296,16 +375,15 @@ impl Part {
             if space == Space::OldReceipt { Space::Receipt } else { space },
         );
         while let Some(from) = next {
-            let (mut page, mut writer) =
-                (self.page(space, from, 4 * BATCH_ROWS).await?, Writer::aside());
+            let (mut page, mut rows) = (self.page(space, from, 4 * BATCH_ROWS).await?, Vec::new());
             for protocol::Row { key, value } in std::mem::take(&mut page.rows) {
                 let receipt =
                     (saved == Space::Receipt).then(|| decode::<Receipt>(&value)).transpose()?;
                 let age_ms =
                     receipt.map_or(0, |it| self.age(&page, it.stamp_ms).as_millis() as u64);
-                writer.add(Row { key: saved.key(&key[1..]), value, age_ms })?;
+                rows.push(Row { key: saved.key(&key[1..]), value, age_ms });
             }
-            pages.send(writer).await;
+            pages.send(rows).await?;
             next = page.next;
         }
         Ok(())
@@ -319,7 +397,7 @@ impl Part {
             };
             let query = Query::keys(buckets.iter().flat_map(keys_of));
             let found = self.member.read(query).await.map_err(BackupError::Member)?;
-            let mut writer = Writer::aside();
+            let mut rows = Vec::new();
             for (bucket, [state, generation]) in buckets.iter().zip(found.values.as_chunks().0) {
                 let state: BucketState = format::decode_value(&state.bytes)?.unwrap_or_default();
                 let generation: Counter =
@@ -327,10 +405,10 @@ impl Part {
                 if state.versioning.is_some() && generation.value >= bucket.generation {
                     let (key, value) =
                         (keys::bucket_state(&self.start, bucket.id), format::encode(&state));
-                    writer.add(Row { key, value, age_ms: 0 })?;
+                    rows.push(Row { key, value, age_ms: 0 });
                 }
             }
-            pages.send(writer).await;
+            pages.send(rows).await?;
         }
         Ok(())
     }
@@ -350,9 +428,9 @@ impl Part {
                 self.page_until(Space::Kept, Space::Kept.key(&from), end, 4 * BATCH_ROWS).await?;
             let versions =
                 history.join(rows_of(&objects), rows_of(&kept), next_of(&kept).as_deref(), 0)?;
-            let mut writer = Writer::aside();
-            progress.add(rows.add(&mut writer, versions, |it| self.age(&kept, it))?);
-            pages.send(writer).await;
+            let (page, count) = rows.of_all(versions, |it| self.age(&kept, it));
+            progress.add(count);
+            pages.send(page).await?;
             next = next_of(&kept).or_else(|| next_of(&objects));
         }
         Ok(())

@@ -1,12 +1,11 @@
 //! Kept versions in a backup.
 
 use std::collections::HashMap;
-use std::io::{self, Write};
 use std::time::Duration;
 
 use keelhaul_model::Stamp;
 
-use super::file::{Row, Writer};
+use super::file::Row;
 use crate::format::encode;
 use crate::format::keys::NamePosition;
 use crate::format::records::{Kept, SharedLayout};
@@ -22,20 +21,19 @@ pub(super) struct VersionRows {
 }
 
 impl VersionRows {
-    /// Says how many of them are current objects.
-    pub(super) fn add(
+    /// The rows of the next versions, and how many of those are current objects.
+    pub(super) fn of_all(
         &mut self,
-        writer: &mut Writer<impl Write>,
         versions: Vec<(NamePosition, Kept)>,
         age: impl Fn(Stamp) -> Duration,
-    ) -> io::Result<u64> {
-        let mut objects = 0;
+    ) -> (Vec<Row>, u64) {
+        let (mut rows, mut objects) = (Vec::with_capacity(versions.len()), 0);
         for (at, version) in versions {
             objects += u64::from(version.replaced.is_none() && !version.is_marker);
             let age = age(version.record.stamp_ms);
-            self.of(at, version, age).try_for_each(|row| writer.add(row))?;
+            rows.extend(self.of(at, version, age));
         }
-        Ok(objects)
+        (rows, objects)
     }
 
     /// The rows of the next version.

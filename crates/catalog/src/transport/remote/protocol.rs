@@ -555,20 +555,29 @@ fn response(answer: Result<Bytes, keelhaul_mux::Error>) -> Result<Response, Faul
     }
 }
 
-async fn exchange(
-    request: &Request,
+/// Sends a request that the other end will [`receive`].
+pub(crate) async fn open(
+    request: &impl Message,
     credit: Credit,
     connection: &Connection,
-) -> Result<Bytes, keelhaul_mux::Error> {
+) -> Result<keelhaul_mux::ClientStream, keelhaul_mux::Error> {
     let request = Bytes::from(request.encode_to_vec());
-    let stream = if request.len() <= MAX_MESSAGE {
+    Ok(if request.len() <= MAX_MESSAGE {
         connection.open(Open { credit, end: Some(Bytes::new()), ..Open::new(request) }).await?
     } else {
         let stream = connection.open(Open { credit, ..Open::new(Bytes::new()) }).await?;
         send_body(&stream, &request).await?;
         stream.end(Bytes::new());
         stream
-    };
+    })
+}
+
+async fn exchange(
+    request: &Request,
+    credit: Credit,
+    connection: &Connection,
+) -> Result<Bytes, keelhaul_mux::Error> {
+    let stream = open(request, credit, connection).await?;
     let body = receive_body(&stream).await?;
     let answer = stream.answer().await?;
     Ok(if answer.is_empty() { body } else { answer })

@@ -52,6 +52,8 @@ struct State {
     current: Arc<Mutex<Contents>>,
     is_damaged: bool,
     has_override: bool,
+    /// They outlast all the rest.
+    salvages: BTreeMap<u64, Contents>,
 }
 
 /// A clone is cheap, and does not see later changes.
@@ -92,6 +94,11 @@ impl CatalogDisk {
         lock(&disk.state).marks = marks.expect("both have one encoding");
         lock(&disk.state).log.state.is_intact = true;
         disk
+    }
+
+    /// As `--create` leaves the folder `kept` of the `earlier` disk.
+    pub(crate) fn keep_salvages_of(&self, earlier: &Self) {
+        lock(&self.state).salvages = lock(&earlier.state).salvages.clone();
     }
 
     pub(super) fn after_power_cut(&self) -> Self {
@@ -163,12 +170,31 @@ impl Engine for CatalogDisk {
 
     fn set_aside(&self) -> io::Result<()> {
         let mut state = lock(&self.state);
-        *state = State { tenure: state.tenure, ..State::default() };
+        *state =
+            State { tenure: state.tenure, salvages: state.salvages.clone(), ..State::default() };
         Ok(())
     }
 
     fn set_aside_for_good(&self) -> io::Result<()> {
         self.set_aside()
+    }
+
+    fn keep_salvage(&self, store: &MemoryStore, number: u64) -> Result<(), DiskError> {
+        self.device.wait(1.0);
+        let contents = lock(&store.contents).clone();
+        lock(&self.state).salvages.insert(number, contents);
+        Ok(())
+    }
+
+    fn salvage(self: &Arc<Self>, number: u64) -> Result<Option<MemoryStore>, DiskError> {
+        self.read_from_device()?;
+        let contents = lock(&self.state).salvages.get(&number).cloned();
+        Ok(contents.map(|it| MemoryStore { disk: self.clone(), contents: Arc::new(it.into()) }))
+    }
+
+    fn table(&self, rows: Vec<(Bytes, Bytes)>) -> Result<Bytes, DiskError> {
+        let rows = rows.into_iter().map(|(key, value)| Row { key, value }).collect();
+        Ok(Table { rows, ..Table::default() }.encode_to_vec().into())
     }
 
     fn renew_log(self: &Arc<Self>, _: &Config, _: &MemoryStore) -> Result<(), DiskError> {
@@ -249,10 +275,13 @@ pub(crate) struct MemoryStore {
     contents: Arc<Mutex<Contents>>,
 }
 
-/// For `recover`, on a disk that never fails.
-pub(crate) fn new_replica() -> keelhaul_shard::Replica {
+/// Makes them for `recover`, on one disk that never fails.
+pub(crate) fn replicas(node: keelhaul_node::Config) -> impl Fn() -> keelhaul_shard::Replica {
     let disk = Arc::new(CatalogDisk::empty(Device::default()));
-    keelhaul_shard::Replica::new(MemoryStore { disk, contents: Arc::default() })
+    move || {
+        let store = MemoryStore { disk: disk.clone(), contents: Arc::default() };
+        keelhaul_shard::Replica::new(disk.clone(), store, node.clone())
+    }
 }
 
 impl MemoryStore {

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
-pub(super) use self::catalog::{CatalogDisk, new_replica};
+pub(super) use self::catalog::{CatalogDisk, replicas};
 pub(super) use self::storage::StorageDisk;
 use crate::kernel;
 

@@ -29,7 +29,7 @@ use super::world::World;
 use crate::kernel;
 
 /// The counts that any long run must have.
-pub(super) const EVENTS: [&str; 11] = [
+pub(super) const EVENTS: [&str; 12] = [
     rootless::OUTLASTED,
     "rollback: every member lost its disk",
     "rollback: a shard stopped",
@@ -39,6 +39,7 @@ pub(super) const EVENTS: [&str; 11] = [
     "rollback: a shard was overridden",
     "rollback: a recovery lost writes",
     "rollback: a recovery lost nothing",
+    "rollback: a salvage stayed in its stores",
     "rollback: a recovery left an island",
     "rollback: a recovery replaced the token key",
 ];

@@ -4,7 +4,7 @@ use std::io::Cursor;
 use std::rc::Rc;
 use std::time::Duration;
 
-use keelhaul_admin::recovery::{Plan, Recovery, Restraints, Retired};
+use keelhaul_admin::recovery::{Keeping, Plan, Recovery, Restraints, Retired};
 use keelhaul_catalog::Backup;
 use keelhaul_node::Role;
 use tokio::time::{sleep, timeout};
@@ -114,6 +114,13 @@ impl Rollbacks<'_> {
             None => Vec::new(),
         };
         tracing::info!("RECOVER");
+        // The shards that an island has most of are replaced, with their folders.
+        let keeping = if island.is_empty() && kernel::chance(0.5) {
+            Keeping::Stores
+        } else {
+            Keeping::BySize
+        };
+        let new_replica = crate::cluster::disk::replicas(world.keeper_node());
         let mut recovery = Recovery {
             keeper: world.keeper_node(),
             ledger: world.ledger.borrow().clone(),
@@ -121,13 +128,18 @@ impl Rollbacks<'_> {
             stopped: Default::default(),
             backup: backup.as_ref().map(inspect),
             rebuilt: Default::default(),
-            new_replica: Box::new(|| Ok(crate::cluster::disk::new_replica())),
+            keeping,
+            staying: world.roster.borrow().shards.iter().flatten().cloned().collect(),
+            new_replica: Box::new(move || Ok(new_replica())),
             report: |line| tracing::info!("{line}"),
         };
         let (plan, retired, salvage) = retire(&mut recovery).await;
         // Whatever is confirmed meanwhile is not in the salvage.
         sleep(up_to(&[0, 4000])).await;
 
+        if retired.is_in_stores {
+            count("rollback: a salvage stayed in its stores");
+        }
         count(if plan.loses_writes() {
             "rollback: a recovery lost writes"
         } else {
