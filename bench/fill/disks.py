@@ -132,8 +132,12 @@ class Farm(Cluster):
 
 
 def play(farm: Farm) -> None:
+    counts = [0]
+
     def is_settled(report: dict[str, Any]) -> bool:
-        return bool(report["healthy"] and report["groups"] > farm.args.disks)
+        """The keeper makes groups in batches."""
+        counts.append(report["groups"])
+        return bool(report["healthy"] and report["scheme"] == "6+3" and counts[-1] == counts[-2])
 
     def join() -> object:
         farm.add_disks()
@@ -165,11 +169,12 @@ def main() -> None:
     parser.add_argument("--verbose", action="store_true")
     args = parser.parse_args()
     # As `keelhaul generate` would give it.
-    memory = f"keeper.node.memory={304 + args.disks * 5 // 8}MiB"
+    settings = [f"node.memory={304 + args.disks * 5 // 8}MiB", "dead_after=10s"]
+    settings.append(f"node.threads={min(2 + args.disks // 2500, 8)}")
     with tempfile.TemporaryDirectory() as scratch:
         farm = Farm(Path(scratch, "cluster"), args)
         try:
-            farm.up(f"--set={memory}", "--set=keeper.dead_after=10s", storage=12)
+            farm.up(*(f"--set=keeper.{it}" for it in settings), storage=12)
             play(farm)
         finally:
             for process in farm.stand_ins:

@@ -137,8 +137,23 @@ def upgrade(cluster: Cluster) -> None:
     cluster.time(indexed_and_expired_s=lambda: expired() >= cluster.args.objects)
 
 
+def destroy_members(cluster: Cluster) -> None:
+    """Once the archive has a snapshot of every shard."""
+    status = [cluster.args.binary, "admin", "status", f"--config={cluster.folder}/client.toml"]
+    archive = {"bytes": 0, "awaited": []}
+    while archive["awaited"] or not archive["bytes"]:
+        time.sleep(1)
+        report = subprocess.run([*status, "--json"], capture_output=True, check=False)
+        archive = json.loads(report.stdout)["archive"]
+    cluster.run("cluster", "down", cluster.folder)
+    for node in cluster.nodes("catalog"):
+        shutil.rmtree(node["data_dir"])
+
+
 def recover(cluster: Cluster) -> None:
     cluster.fill("--bucket=filled")
+    if cluster.args.from_archive:
+        destroy_members(cluster)
     began, cpu_before = time.monotonic(), sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
     command = [cluster.args.binary, "recover", cluster.folder, "--yes"]
     command += [f"--salvage={cluster.args.salvage}"] if cluster.args.salvage else []
@@ -149,6 +164,7 @@ def recover(cluster: Cluster) -> None:
                 figures[f"{step[0]}_at_s"] = time.monotonic() - began
     assert recovery.returncode == 0
     figures["own_cpu_s"] = sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2]) - cpu_before
+    figures |= {f"{role}_cpu_s": it for role, it in cluster.cpu_seconds().items()}
     figures["file_mb"] = sum(it.stat().st_size for it in cluster.folder.glob("salvage-*")) / 1e6
     print(json.dumps({name: round(it, 1) for name, it in figures.items()}), flush=True)
     status = [cluster.args.binary, "admin", "status", f"--config={cluster.folder}/client.toml"]
@@ -166,6 +182,7 @@ def main() -> None:
     parser.add_argument("--objects", type=int, default=1_000_000)
     parser.add_argument("--shards", type=int, default=1)
     parser.add_argument("--salvage", choices=["file", "stores"], help="for `recover`")
+    parser.add_argument("--from-archive", action="store_true", help="likewise: destroy the members")
     parser.add_argument("--limit", type=float, default=600, help="seconds to wait at most")
     parser.add_argument("--dir", help="where to make the cluster's folder")
     parser.add_argument("--set", action="append", default=[], metavar="ROLE.FIELD=VALUE")

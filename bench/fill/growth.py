@@ -145,7 +145,16 @@ def measure_map(cluster: Cluster, args: argparse.Namespace) -> dict[str, object]
         changing_ms = p99_ms()
     status = {it: Path(f"/proc/{cluster.of(it)[0]['pid']}/status").read_text() for it in roles}
     resident = {it: int(re.findall(r"RssAnon:\s+(\d+)", status[it])[0]) >> 10 for it in roles}
-    return {"change_ms": costs, "get_p99_ms": [quiet_ms, changing_ms], "resident_mib": resident}
+    figures = {"change_ms": costs, "get_p99_ms": [quiet_ms, changing_ms], "resident_mib": resident}
+
+    config = cluster.folder / "nodes" / cluster.of("storage")[0]["name"] / "config.toml"
+    herd, began = [tool[0], f"--config={config}", f"--readers={args.readers}"], time.monotonic()
+    used = cluster.cpu_ms(partial(subprocess.run, herd, check=True), "catalog")["catalog"]
+    peaks = (Path(f"/proc/{it['pid']}/status").read_text() for it in cluster.of("catalog"))
+    peak = max(int(re.findall(r"VmHWM:\s+(\d+)", it)[0]) >> 10 for it in peaks)
+    # The idle CPU has been measured for as long again.
+    seconds, each_ms = round((time.monotonic() - began) / 2, 1), round(used / args.readers, 1)
+    return {**figures, "readers": {"s": seconds, "catalog_ms": each_ms, "leader_peak_mib": peak}}
 
 
 def measure_watchers(cluster: Cluster, args: argparse.Namespace) -> dict[str, object]:
@@ -236,6 +245,7 @@ def main() -> None:
     parser.add_argument("--binary", type=Path, default=Path("target/release/keelhaul"))
     parser.add_argument("--disks", type=int, default=10000)
     parser.add_argument("--groups", type=int, default=30, help="how many each change moves")
+    parser.add_argument("--readers", type=int, default=500, help="of the whole map, at once")
     parser.add_argument("--shards", type=int, default=16)
     parser.add_argument("--together", nargs="+", default=["0", "1", "2", "3"], help="or `default`")
     args = parser.parse_args()

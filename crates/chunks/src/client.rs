@@ -219,16 +219,20 @@ impl StorageClient {
                 .is_err_and(|it| keelhaul_mux::tls::Dialect::shows_later_generation(&it.reason))
     }
 
-    /// Whether a request to this node is answered. Several are sent together, to fill the largest
-    /// packets in both directions, since a path can lose those and still carry pings.
-    pub async fn reaches(&self, node: NodeId) -> bool {
+    /// Whether a request to this node is answered. For a trial `in_full`, several are sent together, to fill
+    /// the largest packets in both directions, since a path can lose those and still carry pings.
+    pub async fn reaches(&self, node: NodeId, in_full: bool) -> bool {
         let Ok(node) = self.topology().node(node) else { return false };
         let echo = async || {
-            let answer = node.call(&self.scope, Operation::Echo(vec![0; ECHO_BYTES]), Vec::new());
+            let bytes = vec![0; if in_full { ECHO_BYTES } else { 0 }];
+            let answer = node.call(&self.scope, Operation::Echo(bytes), Vec::new());
             // A node of an earlier version refuses it.
             !answer.await.is_err_and(|error| error.kind == ErrorKind::Unavailable)
         };
-        let together = async || futures::join!(echo(), echo(), echo()) == (true, true, true);
+        let together = async || match in_full {
+            true => futures::join!(echo(), echo(), echo()) == (true, true, true),
+            false => echo().await,
+        };
         // The first may only find that the node has restarted.
         together().await || together().await
     }

@@ -21,6 +21,10 @@ use crate::timers::PEER_TIMEOUT;
 /// The rest after a probe, for each thing that it tried, so that keepers that keep asking cause
 /// only 500 connections or reads a second.
 const REST_FOR_EACH: Duration = Duration::from_millis(2);
+/// The next question waits for the rest, and its keeper only for five seconds.
+const LONGEST_REST: Duration = Duration::from_secs(1);
+/// So many storage nodes are tried with large packets, in turns, besides those that the last probe did not reach.
+const TRIED_IN_FULL: usize = 256;
 const PARALLEL_CONNECTIONS: usize = 128;
 /// Each list has at most this many entries, so that the answer needs no body.
 const MAX_LISTED: usize = 64;
@@ -51,9 +55,15 @@ impl Prober {
             // The keeper may be asking about a node that has only just been added.
             let _ = timeout(PEER_TIMEOUT / 3, catalog.refresh_map()).await;
             let map = catalog.map().await;
+            let (missed, turns) = (
+                self.latest.borrow().storage_nodes.clone(),
+                map.storage_nodes.len().div_ceil(TRIED_IN_FULL),
+            );
+            let in_full =
+                |at: usize, id: u32| at % turns == probe as usize % turns || missed.contains(&id);
             let (shards, storage_nodes, members) = tokio::join!(
                 unreached_shards(catalog, &map),
-                unreached_nodes(storage, &map),
+                unreached_nodes(storage, &map, &in_full),
                 unreached_members(&map),
             );
             self.latest.send_replace(Unreached {
@@ -65,8 +75,8 @@ impl Prober {
                 program: Some(Program::own()),
             });
             let members: usize = map.shards.iter().map(|shard| shard.endpoints.len()).sum();
-            sleep(REST_FOR_EACH * (map.shards.len() + members + map.storage_nodes.len()) as u32)
-                .await;
+            let tried = map.shards.len() + members + map.storage_nodes.len();
+            sleep(LONGEST_REST.min(REST_FOR_EACH * tried as u32)).await;
         }
     }
 }
@@ -91,14 +101,19 @@ async fn unreached_members(map: &ClusterMap) -> Vec<Member> {
     first_found(Vec::from_iter(members).into_iter().map(probe).collect()).await
 }
 
-async fn unreached_nodes(storage: &StorageClient, map: &ClusterMap) -> Vec<u32> {
+async fn unreached_nodes(
+    storage: &StorageClient,
+    map: &ClusterMap,
+    in_full: &(dyn Fn(usize, u32) -> bool + Sync),
+) -> Vec<u32> {
     let context = RequestContext { priority: Priority::Small, ..RequestContext::default() };
     let storage = &storage.for_request(context, Default::default());
-    let probe = async |node: &StorageNode| {
-        let is_reached = timeout(PEER_TIMEOUT, storage.reaches(node.id)).await == Ok(true);
+    let probe = async |(at, node): (usize, &StorageNode)| {
+        let echoes = storage.reaches(node.id, in_full(at, node.id.0));
+        let is_reached = timeout(PEER_TIMEOUT, echoes).await == Ok(true);
         (!is_reached).then_some(node.id.0)
     };
-    first_found(map.storage_nodes.iter().map(probe).collect()).await
+    first_found(map.storage_nodes.iter().enumerate().map(probe).collect()).await
 }
 
 async fn first_found<T>(probes: Vec<impl Future<Output = Option<T>>>) -> Vec<T> {

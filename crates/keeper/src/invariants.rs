@@ -3,15 +3,15 @@
 //! Chunks name their groups for ever, and are looked for only on a group's members and leavers. So a
 //! map that broke these rules would lose data, and the keeper stops before it can publish one.
 
+use keelhaul_model::GroupId;
 use keelhaul_model::cluster::ClusterMap;
 
 /// Panics unless `next` may follow `current`.
 pub(crate) fn assert_may_follow(current: &ClusterMap, next: &ClusterMap) {
     assert!(next.groups.len() >= current.groups.len(), "a group was removed");
     assert!(next.last_storage_id >= current.last_storage_id, "a node's id could be used again");
-    for ((id, old), new) in
-        current.groups_by_id().zip(&next.groups).filter(|((_, old), new)| old != new)
-    {
+    for (index, old) in current.groups.changed(&next.groups) {
+        let (id, new) = (GroupId(index as u32), &next.groups[index]);
         assert_eq!(old.scheme, new.scheme, "group {id} has changed its scheme");
         assert_eq!(old.for_small_chunks, new.for_small_chunks, "group {id} has changed its class");
         assert!(new.epoch >= old.epoch, "group {id} has gone back to an earlier epoch");

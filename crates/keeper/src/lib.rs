@@ -21,6 +21,7 @@ mod archive;
 mod compare;
 mod config;
 mod domains;
+mod ended_moves;
 mod error;
 mod founding;
 mod gateways;

@@ -89,7 +89,10 @@ pub(crate) fn follow(current: &ClusterMap, next: &mut ClusterMap) {
         return forget(next);
     }
     let former = &mut next.keeper.former_members;
-    for ((group, old), new) in current.groups_by_id().zip(&next.topology.groups) {
+    for (index, old) in current.groups.changed(&next.topology.groups) {
+        let (group, Some(new)) = (GroupId(index as u32), next.topology.groups.get(index)) else {
+            break;
+        };
         if (&old.members, &old.leavers) != (&new.members, &new.leavers) {
             let has_left = |it: &Occupant| new.members.get(it.seat as usize) != Some(&it.node);
             let left = occupants(current, group).into_iter().filter(has_left);

@@ -3,10 +3,11 @@
 //! To lead takes only the root shard, so a keeper that is cut off from the storage nodes could
 //! otherwise keep the lead, and repair nothing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use futures::future::join_all;
 use keelhaul_model::chunk::Status;
+use keelhaul_model::cluster::StorageNode;
 use tokio::time::{sleep, timeout};
 
 use crate::Keeper;
@@ -18,20 +19,31 @@ use crate::timers::{REQUEST_TIMEOUT, ROUND};
 /// back, and that one keeper has seen before the other, for a link that is cut.
 const LOOKS: u32 = 4;
 
+/// How many of the nodes that it has reached a keeper asks again in each round.
+const ASKED_AGAIN: usize = 1024;
+
 /// Keeps count of the storage nodes that this keeper reaches, while any is down. Never returns.
 pub(crate) async fn count_reach(keeper: &Keeper) {
+    let (mut reached, mut round) = (HashSet::new(), 0);
     loop {
         // One that cannot read the map could not lead either.
         let mut map = Some(keeper.map()).filter(|map| map.storage_nodes.iter().any(|it| it.down));
         if map.is_some() {
             map = timeout(ROUND, keeper.catalog.refresh_map()).await.ok().and_then(Result::ok);
         }
-        let mut reaches = None;
-        if let Some(map) = map {
-            let survey = Survey::take(&keeper.storage, map, &Status::default()).await;
-            reaches = Some(survey.statuses.values().flatten().count());
-        }
-        *keeper.reaches.lock() = reaches;
+        let nodes = Vec::from_iter(map.iter().flat_map(|it| &it.storage_nodes));
+        // A large cluster always has a node down, so those that answer are asked in turns.
+        let turns = nodes.len().div_ceil(ASKED_AGAIN);
+        let is_trusted = |at: usize, node: &StorageNode| {
+            at % turns != round % turns && !node.down && reached.contains(&node.id)
+        };
+        let (trusted, asked): (Vec<_>, Vec<_>) =
+            nodes.into_iter().enumerate().partition(|(at, node)| is_trusted(*at, node));
+        let ask = async |id| keeper.storage.status(id, Status::default()).await.ok().map(|_| id);
+        let answers = join_all(Vec::from_iter(asked.into_iter().map(|it| ask(it.1.id)))).await;
+        reached = answers.into_iter().flatten().chain(trusted.iter().map(|it| it.1.id)).collect();
+        *keeper.reaches.lock() = map.is_some().then_some(reached.len());
+        round += 1;
         sleep(ROUND).await;
     }
 }

@@ -1,14 +1,14 @@
 //! What a keeper's jobs and reports share, and how they change the map.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use keelhaul_catalog::{Catalog, Totals};
 use keelhaul_model::cluster::ClusterMap;
-use keelhaul_model::{Epoch, GroupId};
 use keelhaul_node::Node;
 use tokio::sync::{Mutex, watch};
 
+use crate::ended_moves::EndedMoves;
 use crate::metrics::Metrics;
 use crate::status::Work;
 use crate::storage_admin::StorageAdmin;
@@ -26,8 +26,7 @@ pub(crate) struct Keeper {
     pub(crate) deleting: reclaim::Deleting,
     /// Held while the map is changed. Otherwise moves that end together would only spoil each other's swaps.
     pub(crate) map_edits: Mutex<()>,
-    /// The epoch of each group's latest move that this keeper has seen to its end.
-    pub(crate) moved: parking_lot::Mutex<HashMap<GroupId, Epoch>>,
+    pub(crate) moved: parking_lot::Mutex<EndedMoves>,
     pub(crate) stalls: stalls::Stalls,
     /// See [`OwnStatus::reaches`](own_status::OwnStatus::reaches).
     pub(crate) reaches: parking_lot::Mutex<Option<usize>>,

@@ -54,6 +54,8 @@ async fn each_role_may_do_only_what_it_needs() {
     let own = |role| Some(shard.certificate(role, name));
     let foreign = Authority::generate(CLUSTER_ID).unwrap().issue(Role::Catalog, name, &[]).ok();
     let stranger = Some(shard.certificate(Role::Catalog, "catalog-9"));
+    let as_client = protocol::Hello { is_client: true, ..Default::default() };
+    let as_client = prost::Message::encode_to_vec(&as_client).into();
     for (who, pem, hello, expected) in [
         ("a gateway", own(Role::Gateway), hello.clone(), "status get list write"),
         ("a keeper", own(Role::Keeper), hello.clone(), "status get list write"),
@@ -62,6 +64,7 @@ async fn each_role_may_do_only_what_it_needs() {
         ("another shard's member", own(Role::Catalog), shard.hello(order[1], 1), ""),
         ("a member at another address", own(Role::Catalog), shard.hello(order[2], 0), ""),
         ("a member that says nothing", own(Role::Catalog), Bytes::new(), ""),
+        ("a member that would load a salvage", stranger.clone(), as_client, "status"),
         ("a member with another name", stranger, hello.clone(), ""),
         ("another authority's member", foreign, hello.clone(), ""),
         ("a caller with no certificate", None, hello.clone(), ""),

@@ -25,6 +25,7 @@ mod damage;
 mod errors;
 mod harness;
 mod health;
+mod large_map;
 mod ledger;
 mod refill;
 mod rejoin;

@@ -3,7 +3,7 @@
 //! The real storage nodes answer for the disks that it adds. So stop the keepers first, and write only small objects, which go to
 //! the cluster's own groups. `bench/fill/growth.py` uses it.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,8 @@ use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Group, QuotaRule, StorageNode};
 use keelhaul_model::object::Quota;
 use keelhaul_model::{Epoch, NodeId};
-use keelhaul_node::{Node, Role, config};
+use keelhaul_mux::tls::Dialect;
+use keelhaul_node::{Node, Pem, Role, config};
 use prost::Message;
 use rand::random_range;
 
@@ -35,11 +36,30 @@ struct Args {
     /// How many groups a change moves
     #[arg(long, value_name = "N", default_value_t = 30)]
     groups: u32,
+    /// Instead, have so many storage nodes read the whole map at once, as after a power cut. `--config` is then a
+    /// storage node's
+    #[arg(long, value_name = "N")]
+    readers: Option<usize>,
 }
 
-#[tokio::main(flavor = "current_thread")]
+async fn read_together(config: &Path, readers: usize) -> anyhow::Result<()> {
+    let config: keelhaul_storage::Config = config::load(config, &[])?;
+    let tls = Pem::load(&config.node)?.client_tls(Dialect::Node(config.node.generation))?;
+    let mut all = tokio::task::JoinSet::new();
+    for _ in 0..readers {
+        let catalog = Catalog::connect(config.catalog.endpoints.clone(), &tls);
+        all.spawn(async move { drop(catalog.map().await) });
+    }
+    all.join_all().await;
+    Ok(())
+}
+
+#[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let args = Args::parse();
+    if let Some(readers) = args.readers {
+        return read_together(&args.config, readers).await;
+    }
     let keeper: keelhaul_keeper::Config = config::load(&args.config, &[])?;
     let own = keelhaul_node::Config { metrics: None, ..keeper.node };
     let node = Node::start(&own, Role::Keeper).await?;

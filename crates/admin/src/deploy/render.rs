@@ -19,6 +19,9 @@ const HEADER: &str = "# Generated from the cluster's topology file. Make changes
 /// The whole farm fits in a gateway of 4 GiB. It keeps 8 threads all but full, and 16 halve its waits.
 const MEMORY_PER_GATEWAY_THREAD: Size = Size::mib(256);
 
+/// With fewer threads, the handshakes of one repair keep a keeper from renewing its lead.
+const DISKS_PER_KEEPER_THREAD: usize = 2500;
+
 /// A smaller `node.memory` is a slip, such as megabytes for gigabytes.
 const LEAST_MEANT_MEMORY: Size = Size::mib(8);
 
@@ -292,7 +295,8 @@ fn thread_share(topology: &Topology, node: &Node) -> Option<usize> {
             .map_or(8, |memory| (memory.0 / MEMORY_PER_GATEWAY_THREAD.0).max(8) as usize),
         Role::S3 => 8,
         Role::Storage | Role::Catalog | Role::Mirror => 4,
-        Role::Keeper => 2,
+        // Its jobs take one, and the others run its links.
+        Role::Keeper => (2 + topology.of(Role::Storage).count() / DISKS_PER_KEEPER_THREAD).min(8),
     };
     Some((cores / neighbours(topology, node, node.role)).clamp(2, cap).min(cores))
 }

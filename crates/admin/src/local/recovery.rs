@@ -95,6 +95,11 @@ impl Cluster {
         stopped.map(|node| self.topology.address(node)).collect()
     }
 
+    /// The addresses of the members that new shards would have. The topology may have been edited for the recovery.
+    pub(crate) fn staying_members(&self) -> BTreeSet<String> {
+        self.topology.staying(Role::Catalog).map(|it| self.topology.address(it)).collect()
+    }
+
     /// The names of the members that do not run, in the first shard that they leave with no majority.
     pub(crate) fn stopped_majority(&self) -> Option<String> {
         self.members_by_shard().into_values().find_map(|members| {

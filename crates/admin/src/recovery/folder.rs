@@ -54,6 +54,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     ledger.add(&roster);
     let _ = fs::remove_dir_all(dir.join(REPLICAS));
     let (folder, node) = (dir.to_owned(), keeper.node.clone());
+    let listed = || roster.shards.iter().flatten().cloned().collect();
     let mut recovery = Recovery {
         keeper: keeper.node,
         ledger,
@@ -61,7 +62,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         stopped: Default::default(),
         backup: None,
         keeping: wishes.keeping,
-        staying: roster.shards.iter().flatten().cloned().collect(),
+        staying: cluster.as_ref().map_or_else(listed, Cluster::staying_members),
         new_replica: Box::new(move || new_replica(&folder, &node)),
         rebuilt: Default::default(),
         report: |line| note!("{line}"),

@@ -31,11 +31,15 @@ use crate::map::routes::{Range, Routes};
 use crate::shard::Shard;
 use crate::shard::retry::Retry;
 use crate::timers::SILENT_AFTER;
-use crate::transport::{MemberStatus, Proof, Query, ShardSet};
+use crate::transport::{CROWDED, MemberStatus, Proof, Query, ShardSet};
 use crate::{Error, Result, format};
 
 /// How many changes are kept. A node that is further behind reads the whole map.
 const DELTAS: u64 = 64;
+
+/// A node that is put off asks again within this time for each page of the map. There are about as many pages as
+/// a third of the nodes, so after a power cut the root is asked a few thousand times a second, whatever their number.
+const TURN_PER_PAGE: Duration = Duration::from_millis(2);
 
 /// How a [`Catalog`](crate::Catalog) behaves.
 #[derive(Clone, Debug)]
@@ -250,11 +254,19 @@ impl Maps {
     /// The map in force, which is that of `head` or a later one.
     async fn read_whole(&self, mut head: Head, retry: &mut Retry) -> Result<ClusterMap> {
         loop {
-            let values = self.home().read(Query::keys(head.keys()), retry).await?.values;
-            if let Some(map) = head.map_in(&values)? {
-                return Ok(map);
+            let (home, keys) = (self.home(), head.keys());
+            let turn_within = TURN_PER_PAGE * keys.len() as u32;
+            let why = match home.0.read(Query::keys(keys), home.attempt(retry)).await {
+                Ok(answer) => match head.map_in(&answer.values)? {
+                    Some(map) => return Ok(map),
+                    None => "the cluster map is changing".to_owned(),
+                },
+                Err(fault) => fault.to_string(),
+            };
+            if why == CROWDED {
+                tokio::time::sleep(turn_within.mul_f64(rand::random())).await;
             }
-            retry.pause("the cluster map is changing").await?;
+            retry.pause(why).await?;
             head = self.head(retry).await?;
         }
     }

@@ -163,6 +163,9 @@ pub struct Answer {
     pub is_confirmed: bool,
 }
 
+/// Why a read of a large cluster map is [unavailable](Fault::Unavailable), when its turn has not come.
+pub(crate) const CROWDED: &str = "the root shard is sending the cluster map to other nodes";
+
 /// An attempt that got no answer.
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Fault {

@@ -21,7 +21,7 @@ use futures::future::{join_all, try_join_all};
 use keelhaul_model::chunk::{Fetch, FetchFailure, Holding};
 use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::column::Holder;
-use keelhaul_model::{Epoch, ErrorKind, GroupId, NodeId, now_ms};
+use keelhaul_model::{Epoch, ErrorKind, NodeId, now_ms};
 use keelhaul_mux::Code;
 use prost::Message;
 use tokio::time::timeout;
@@ -313,29 +313,25 @@ impl GroupRepair {
     /// Takes the leavers off the map, unless the group has moved again since it was surveyed.
     async fn retire_leavers(&self) -> Result<(), Error> {
         let GroupSurvey { number, group: surveyed, .. } = &self.group_survey;
-        self.keeper.moved.lock().insert(*number, surveyed.epoch);
         let map = self.keeper.map();
-        let is_under_way = |(id, it): (GroupId, &Group)| {
-            !it.leavers.is_empty() && self.keeper.moved.lock().get(&id) != Some(&it.epoch)
-        };
-        if map.groups_by_id().any(is_under_way) {
+        let has_company = self.keeper.moved.lock().add(*number, surveyed.epoch, &map);
+        if has_company {
             let time = (GATHER_PER_NODE * map.storage_nodes.len() as u32).min(MAX_GATHER);
             let is_over = |map: &Arc<ClusterMap>| map.groups[number.index()] != *surveyed;
             let _ = timeout(time, self.keeper.maps.clone().wait_for(is_over)).await;
         }
-        // Whoever next edits the map retires all that wait, so many moves end in few changes of the map.
+        // The first whose time is up retires all that wait, and those then have nothing to change.
         let retire = self.keeper.edit_map(|map| {
-            for (&number, &epoch) in &*self.keeper.moved.lock() {
-                if let Some(group) =
-                    map.groups.get_mut(number.index()).filter(|it| it.epoch == epoch)
-                {
-                    group.leavers.clear();
-                    group.leaver_positions.clear();
-                }
+            let now = map.groups.get(number.index()).filter(|group| group.epoch == surveyed.epoch);
+            if !now.ok_or(Error::Moved)?.leavers.is_empty() {
+                self.keeper.moved.lock().retire(map);
             }
-            let now = map.groups.get(number.index());
-            now.filter(|group| group.epoch == surveyed.epoch).map(drop).ok_or(Error::Moved)
+            Ok(())
         });
+        let is_retired = |it: &Group| it.epoch == surveyed.epoch && it.leavers.is_empty();
+        if self.keeper.map().groups.get(number.index()).is_some_and(is_retired) {
+            return Ok(());
+        }
         retire.await
     }
 }

@@ -15,6 +15,9 @@ use super::spread::Spread;
 use crate::domains::Census;
 use crate::{Error, Roster};
 
+/// The keeper does nothing else while it makes groups, and so many of the widest take it about a second.
+const GROUPS_AT_ONCE: usize = 4096;
+
 /// The map of a new cluster, if its disks are of one size.
 pub fn first_map(cluster_id: &str, roster: &Roster) -> Result<ClusterMap, Error> {
     let copies = roster.copies;
@@ -107,7 +110,8 @@ pub(crate) fn choose_scheme(
     }
 }
 
-/// Gives `pool` as many groups as its fit nodes call for, if it has under two thirds of them.
+/// Gives `pool` as many groups as its fit nodes call for, if it has under two thirds of them. A large one gets
+/// [`GROUPS_AT_ONCE`] whenever it lacks so many.
 pub(super) fn add_groups(
     map: &mut ClusterMap,
     pool: Pool,
@@ -120,7 +124,8 @@ pub(super) fn add_groups(
     let capacity = nodes.iter().map(|&node| disks.weight(node)).sum();
     let wanted = pool.columns_for(nodes.len(), capacity).div_ceil(width);
     let count = map.groups.iter().filter(|group| Pool::of(group) == pool).count();
-    if 3 * count < 2 * wanted {
+    if 3 * count < 2 * wanted || count + GROUPS_AT_ONCE <= wanted {
+        let wanted = wanted.min(count + GROUPS_AT_ONCE);
         let (mut loads, spread) = (Loads::by_count(map, pool, disks, &nodes), Spread::of(map));
         (count..wanted).try_for_each(|_| loads.add_group(&mut map.groups, width, &spread));
     }

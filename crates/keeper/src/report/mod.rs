@@ -189,12 +189,13 @@ fn of_map(map: &ClusterMap) -> Report {
 
 /// The storage nodes that are dead, and on which no group and no shard relies any more.
 fn rebuilt_nodes(survey: &Survey, standings: &Standings) -> Vec<String> {
-    let has_part = |id| {
-        survey.map.groups.iter().any(|it| it.members.contains(&id) || it.leavers.contains(&id))
-    };
+    let parts = survey.map.groups.iter().flat_map(|it| it.members.iter().chain(&it.leavers));
+    let has_part = std::cell::LazyCell::new(|| {
+        crate::per_node::PerNode::from_iter(parts.map(|&it| (it, true)))
+    });
     let dead =
         survey.map.storage_nodes.iter().filter(|it| it.down && survey.status(it.id).is_none());
-    let rebuilt = dead.filter(|it| !has_part(it.id) && !standings.may_rely_on(&it.name));
+    let rebuilt = dead.filter(|it| !has_part[it.id] && !standings.may_rely_on(&it.name));
     rebuilt.map(|it| it.name.clone()).collect()
 }
 

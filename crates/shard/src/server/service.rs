@@ -21,7 +21,7 @@ use keelhaul_mux::{Admitted, Charge, Code, Hello, ServerStream, Service};
 use keelhaul_node::{LinkThreads, Peer, Role};
 use prost::Message as _;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
 
 use super::{Caller, Event, Run, blocking};
 use crate::engine::{Database, Engine, ReadError, Tier};
@@ -132,7 +132,30 @@ impl<E: Engine> Service for Run<E> {
         }
         let Ok(mut request) = Request::decode(request) else { return };
         let _room = self.make_room(&mut request);
-        call.finish(Code::OK, self.respond(request, &session).await.encode_to_vec().into());
+        if !(matches!(session.caller, Caller::Reader) && asks_for_many_keys(&request)) {
+            return call
+                .finish(Code::OK, self.respond(request, &session).await.encode_to_vec().into());
+        }
+        let response = match self.map_turns.clone().try_acquire_owned() {
+            Ok(_turn) => {
+                let bytes = Box::pin(self.respond(request, &session)).await.encode_to_vec();
+                Bytes::from_owner(InTurn { bytes, _turn })
+            }
+            Err(_) => self.put_off(&request).encode_to_vec().into(),
+        };
+        call.finish(Code::OK, response);
+    }
+}
+
+/// A response that keeps its turn until it has been sent.
+struct InTurn {
+    bytes: Vec<u8>,
+    _turn: OwnedSemaphorePermit,
+}
+
+impl AsRef<[u8]> for InTurn {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
     }
 }
 
@@ -217,6 +240,12 @@ impl<E: Engine> Run<E> {
         let most = if charge.is_some() { MOST_ROWS_BYTES } else { LEAST_ROWS_BYTES };
         spans.iter_mut().for_each(|it| it.max_bytes = Some(it.max_bytes.unwrap_or(most).min(most)));
         charge
+    }
+
+    /// A failure would have the caller look for another leader.
+    fn put_off(&self, request: &Request) -> Response {
+        let found = vec![Found { is_put_off: true, ..Found::default() }; queries_of(request).len()];
+        Response { found, ..self.response(&self.status.read()) }
     }
 
     fn response(&self, status: &Status) -> Response {
@@ -468,6 +497,17 @@ pub(super) async fn driver_answer<E, T>(
         answer = answer => answer.ok(),
         () = inbox.closed() => None,
     }
+}
+
+fn queries_of(request: &Request) -> &[Query] {
+    match &request.operation {
+        Some(Operation::Read(read)) => &read.queries,
+        _ => &[],
+    }
+}
+
+fn asks_for_many_keys(request: &Request) -> bool {
+    queries_of(request).iter().any(|it| it.keys.len() > protocol::MANY_KEYS)
 }
 
 fn has_span(queries: &[Query]) -> bool {

@@ -12,7 +12,7 @@ use keelhaul_mux::Charge;
 use keelhaul_node::{LinkThread, LinkThreads, Node};
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
 
 use super::creation::Creation;
 use super::docket::Docket;
@@ -31,6 +31,10 @@ use crate::{Config, MemberConfig};
 
 /// How many events may wait for the driver before those who bring more must wait too.
 pub(super) const INBOX_EVENTS: usize = 1024;
+
+/// How many storage nodes are sent a large cluster map at once. After a power cut they all ask, and each answer
+/// has megabytes. Fewer would leave the network idle while some receivers are slow.
+const MAP_TURNS: usize = 16;
 
 type Reply = oneshot::Sender<Result<Vec<Bytes>, Fault>>;
 pub(super) type Member<E> = member::Member<<E as Engine>::Database, <E as Engine>::Log, Reply>;
@@ -104,6 +108,7 @@ pub(super) struct Run<E: Engine> {
     pub(super) docket: Docket,
     pub(super) heat: Heat,
     pub(super) subscribers: Subscribers,
+    pub(super) map_turns: Arc<Semaphore>,
     /// The run is ending because its log is damaged, and its store can stand in for that.
     pub(super) needs_new_log: AtomicBool,
     /// The floor of levels that this run has made durable in its folder.
@@ -159,6 +164,7 @@ impl<E: Engine> Run<E> {
             docket: Docket::default(),
             heat: Heat::default(),
             kept_floor: 0.into(),
+            map_turns: Arc::new(Semaphore::new(MAP_TURNS)),
             needs_new_log: AtomicBool::default(),
         }))
     }

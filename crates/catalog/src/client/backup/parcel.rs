@@ -117,7 +117,7 @@ impl Parcel {
         }
         let failures = failures.join("; ");
         Err(BackupError::Member(format!(
-            "cannot load the salvage of shard {}: {failures}",
+            "no member that has the salvage for shard {} loads it: {failures}",
             shard.id
         )))
     }

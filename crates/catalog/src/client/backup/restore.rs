@@ -14,8 +14,8 @@ use std::io::{Read, Seek};
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use keelhaul_model::level;
 use keelhaul_model::cluster::{ClusterMap, KeyRange};
+use keelhaul_model::level;
 use keelhaul_model::{Epoch, Version, now_ms};
 use tokio::sync::mpsc;
 
@@ -24,7 +24,6 @@ use super::conversion::{Conversion, Rules, is_by_position};
 use super::file::{Reader, Row};
 use super::loader::{Batch, Loader, is_loading, set_guard};
 use super::{BATCH_ROWS, Backup, BackupError, Progress};
-use crate::format;
 use crate::format::commands::{Entry, Swap};
 use crate::format::guard::{Dates, Guard, Restored};
 use crate::format::keys::{DRAFT_MAP, LAST_BUCKET_ID, MAP_EPOCH, RESTORING, ROOT_GUARD, Space};
@@ -33,6 +32,7 @@ use crate::map::routes::{Range, Routes};
 use crate::map::{self, Maps};
 use crate::transport::recovery::Carried;
 use crate::transport::{MemberStatus, Query};
+use crate::{Error, format};
 
 /// The dates up to the latest clock are refused, so a member that is ahead by more than this would
 /// have the gateways give out dates that are far from true.

@@ -307,7 +307,9 @@ impl ShardClient for Shard {
                     .read(query, AttemptContext { proof: Proof::Confirmed, ..attempt })
                     .await;
             }
-            if found.values.len() != keys {
+            if found.is_put_off {
+                return Err(Fault::Unavailable(super::CROWDED.into()));
+            } else if found.values.len() != keys {
                 return Err(Fault::Unknown("a member's response is malformed".into()));
             }
             Ok(Answer {

@@ -25,6 +25,9 @@ use crate::transport::{Fault, Sieve};
 /// Several times the largest file or batch that is ever sent.
 const MAX_BODY_BYTES: usize = 64 << 20;
 
+/// A storage node's read of more keys is one of a large cluster map. The leader serves only a few of those at once.
+pub const MANY_KEYS: usize = 256;
+
 /// The transport's settings at both ends.
 pub fn transport() -> keelhaul_mux::Config {
     // Shorter would end connections that are only slow. Longer would keep a dead one in use, or
@@ -457,6 +460,9 @@ pub struct Found {
     /// If the span's limit was 0.
     #[prost(message, optional, boxed, tag = "20")]
     pub gauge: Option<Box<Gauge>>,
+    /// It is for [many keys](MANY_KEYS), and so are too many others just now. Nothing else is set.
+    #[prost(bool, tag = "67")]
+    pub is_put_off: bool,
 }
 
 /// How large a span is, and how busy the [cell](Self::cell) in which it starts has been.
