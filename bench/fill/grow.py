@@ -36,16 +36,16 @@ op = "{op}"
 streams = 2
 rate = {rate}
 """
-RATES = {"put": 2.0, "get": 2.0, "delete": 0.3, "list": 0.3}
+RATES = {"put": 0.5, "get": 0.5, "delete": 0.1, "list": 0.05}
 
 
 def workload(seed: int) -> str:
-    text = f'name = "grow"\nseed = {seed}\nwarmup = "0s"\nduration = "1s"\nclients = 2\n'
+    text = f'name = "grow"\nseed = {seed}\nwarmup = "0s"\nduration = "1s"\nclients = 4\n'
     text += "connections_per_client = 1\nfeed = { readers = 3 }\n"
     for number, name in enumerate(SETS):
         text += KEYS.format(name=name, count=60 if number else 2000)
         for op, rate in RATES.items():
-            text += CLASS.format(op=op, number=number, name=name, rate=rate * (1 if number else 5))
+            text += CLASS.format(op=op, number=number, name=name, rate=rate)
     return text
 
 
@@ -70,7 +70,9 @@ def listed(cluster: Cluster, bucket: str, fields: list[str], *flags: str) -> set
 
 
 def play(cluster: Cluster, args: argparse.Namespace) -> bool:
-    cluster.up(f"--catalog-shards={args.born}", gateways=2, storage=5)
+    # Heartbeats are a fraction of this, and hundreds of members share a few cores.
+    slow = "--set=catalog.election_timeout=3s"
+    cluster.up(f"--catalog-shards={args.born}", slow, gateways=2, storage=5)
     cluster.run("mb", "kh://grow", "--feed")
     cluster.run("mb", "kh://copy")
     cluster.run("bucket", "set", "kh://grow", "--keep-old=1d")

@@ -164,6 +164,7 @@ def measure_watchers(cluster: Cluster, args: argparse.Namespace) -> dict[str, ob
     report, roles = cluster.folder / "report.json", ("gateway", "catalog")
     bench = ["bench", load, "--bucket=watched", "--only=put", "--warmup=0s", "--json", report]
     cluster.run(*bench, "--duration=1s")
+    bench.append("--no-prefill")
 
     def cost(count: int) -> list[float]:
         """Microseconds of CPU for a put, and its p99 in ms."""
@@ -172,7 +173,7 @@ def measure_watchers(cluster: Cluster, args: argparse.Namespace) -> dict[str, ob
         with subprocess.Popen(tool, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as watchers:
             assert watchers.stdout and watchers.stdout.readline()
             time.sleep(1)
-            used = cluster.cpu_ms(lambda: cluster.run(*bench, "--no-prefill"), *roles)
+            used = cluster.cpu_ms(lambda: cluster.run(*bench, "--duration=6s"), *roles)
         assert watchers.returncode == 0
         puts = json.loads(report.read_text())["classes"]["put"]
         return [round(1e3 * sum(used.values()) / puts["ops"]), round(puts["p99_ms"], 1)]
