@@ -266,7 +266,7 @@
 - [The cluster map has three parts, and one encoding](parts-of-the-map.md). Parts in the code need not be parts on the disk.
 - [A range of keys is copied while it is written, and no process locks the move](range-moves.md). Pausing writes for the whole copy took 11 s for 100,000 objects.
 - [A write stores its result in the commit of its object](receipts.md). Every retry must get the same answer.
-- [`recover` works on all shards at once, but still in one process](recovery-side-by-side.md). Every record had passed through one thread.
+- [A large salvage stays on its members, which load their shards side by side](recovery-side-by-side.md). Every record had passed through one machine.
 - [A loss ends the cluster's generation, and one command builds the next](recovery.md). Accepting a loss in place gave two histories one identity.
 - [Late retries are refused by spans of dates](refusing-old-dates.md). With one cut-off date, a clock that was ahead blocked every write.
 - [A catalog member rejoins by moving its shard to a new term](rejoin-term.md). Its disk may be old, and it cannot tell.

@@ -1,34 +1,42 @@
-# `recover` works on all shards at once, but still in one process
+# A large salvage stays on its members, which load their shards side by side
 
-It rebuilds shards from the archive side by side, and only once. It encodes the salvage and converts it on every core. Every record still passes through the machine that runs it, and through one file.
+Members set their stores aside with hard links, check them, and load them into the new shards as table files. No record passes through `recover`.
+A catalog of under 1 GiB still goes through one file, which is also a backup.
 
-**Status:** in use. The aim, each shard on its own machine and an hour for ten billion records, is not met.
+**Status:** in use. A shard that no member has whole is still rebuilt and loaded by the machine that runs `recover`. [The design](../docs/design/rollback.md#loading-side-by-side) describes it.
 
 ## The problem
 
-Every record was decoded five times on one thread, which came to about a day for ten billion. And a cluster that had grown to more shards than partitions could not be recovered at all: its new ranges began at the same keys.
-The same shards now keep their ranges.
+At first every record was decoded five times on one thread, which came to about a day for ten billion. Encoding and converting on every core brought that to about seven hours, of
+which five were one thread's check of the file. The aim was under one.
 
 ## The options
 
 | Option | |
 |---|---|
-| Each member salvages to its own disk, and loads from there | The only one that scales with the cluster. The salvage would no longer be one backup that an operator can keep, and an interrupted recovery would depend on every one of those disks. Not built. |
-| Keep the stores, and change only their guards | Each object must get a new version, and its age a new clock. Not built. |
-| **One file, encoded and converted on other threads** | Chosen. One thread still checks it, and deals out its rows. |
-| The same, with the file checked and dealt in blocks on every core | Written, and it passed the eight tests of recovery that were run to their end. It has not been timed or tested further, and is not in use. |
+| One file, encoded and converted on other threads | The first answer, and still used for small catalogs and for backups. It takes 7 to 9 microseconds of CPU and 164 bytes for each record, on one machine. |
+| The same, with the file checked and dealt in blocks on every core | Written, and never timed. It is in `patches/keeper-audit-row-and-salvage.patch`. Ten billion are still 25 hours of CPU and 1.6 TB on one machine. |
+| Keep the stores, and change only their guards | It would take no time at all. But each object must get a new version, and its age a new clock, so every read would convert for ever. Not built. |
+| Each member writes a salvage file to its own disk | It needs that room, and a second copy costs a second pass. Not built. |
+| Members convert, and `recover` passes their batches on | No member needs a new right, but every byte crosses one machine twice. Not built. |
+| **A checkpoint of the store, loaded by its member** | Chosen. It takes no room and no time, so every member that has the same keys keeps one. |
+
+The objection to leaving records on members had been that an interrupted recovery would depend on every one of those disks. With a checkpoint on each member it depends on one of three or five for each shard.
+What is lost is a salvage that can be carried away. So a small catalog, for which the file is quick, keeps it.
+
+A member could not write to another shard, and the new ranges need not be the old ones. It now may, but only with a command that compares a guard which exists only during a load.
+
+The check reads every record once more, which is over a third of the time. It could go if the map's missing groups were added after the load. But then a damaged store would be found only
+after the members had been created anew, when no other copy can be chosen.
 
 ## Figures
 
-Two million records from `bench/fill`, in memory, with `recover` and all members on the same six cores, in an optimised build with assertions. These are single runs.
+[The sizing guide](../docs/scale.md#recovery) has them.
 
-| Seconds | 1 shard, before | After | 8 shards, before | After |
-|---|---|---|---|---|
-| Salvage | 9.1 | 2.1 | 5.1 | 2.9 |
-| Check of the file | 3.0 | 3.8 | 3.3 | 3.7 |
-| Load | 23.6 | 20.2 | 14.5 | 7.9 |
+## What was wrong at first
 
-One shard loads 100,000 records a second, which is 21 minutes for its 125 million. `recover` itself took 9 microseconds of CPU for each record, and the file 164 bytes. So ten billion are 25 hours of one core, and 1.6 TB that is written once
-and read twice. The check alone, on its one thread, would take five hours. By extrapolation, the whole is about seven on 32 cores with a fast disk. Twenty million records, and the rebuild from the archive, have not been timed.
+- The members that stay were taken from the roster. On one machine that is made again only after the salvage, so records were left with a shard that the operator had just removed. The first test found it.
+- `recover` waited for ever for members that had lost their folders. It could not tell them from those that an operator has yet to start. It now waits without limit only until they have all run once.
+- A repeat then refused to load, since the root's mark had gone with its folders and other shards had guards. A guard that has never served now counts as empty.
 
-**Topic:** The catalog. Every record had passed through one thread.
+**Topic:** The catalog. Every record had passed through one machine.

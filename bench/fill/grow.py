@@ -19,8 +19,7 @@ from pathlib import Path
 
 from growth import Cluster
 
-# Names of one folder are spread singly, and those of two lie together.
-SETS = ["flat", *(f"jobs/{number}" for number in range(12))]
+FOLDERS = 16
 KEYS = """
 [[keys]]
 name = "{name}"
@@ -42,8 +41,8 @@ RATES = {"put": 0.5, "get": 0.5, "delete": 0.1, "list": 0.05}
 def workload(seed: int) -> str:
     text = f'name = "grow"\nseed = {seed}\nwarmup = "0s"\nduration = "1s"\nclients = 4\n'
     text += "connections_per_client = 1\nfeed = { readers = 3 }\n"
-    for number, name in enumerate(SETS):
-        text += KEYS.format(name=name, count=60 if number else 2000)
+    for number in range(FOLDERS):
+        text += KEYS.format(name=(name := f"job-{number}"), count=200)
         for op, rate in RATES.items():
             text += CLASS.format(op=op, number=number, name=name, rate=rate)
     return text
@@ -73,7 +72,7 @@ def play(cluster: Cluster, args: argparse.Namespace) -> bool:
     # Heartbeats are a fraction of this, and hundreds of members share a few cores.
     slow = "--set=catalog.election_timeout=3s"
     cluster.up(f"--catalog-shards={args.born}", slow, gateways=2, storage=5)
-    cluster.run("mb", "kh://grow", "--feed")
+    cluster.run("mb", "kh://grow", "--feed", f"--together={args.together}")
     cluster.run("mb", "kh://copy")
     cluster.run("bucket", "set", "kh://grow", "--keep-old=1d")
     (load := cluster.folder / "grow.toml").write_text(workload(args.seed))
@@ -91,7 +90,10 @@ def play(cluster: Cluster, args: argparse.Namespace) -> bool:
         time.sleep(10)
         began, dice, faults = time.monotonic(), random.Random(args.seed), Counter[str]()
         jobs.append(growing := start(*add))
-        while growing.poll() is None and time.monotonic() < began + args.seconds - 20:
+        while growing.poll() != 0 and time.monotonic() < began + args.seconds - 20:
+            if growing.poll():
+                # It gives up if a member is killed as it starts.
+                jobs.append(growing := start("cluster", "apply", cluster.folder))
             time.sleep(args.pause)
             faults[strike(cluster, dice)] += 1
         grown_s = round(time.monotonic() - began) if growing.poll() == 0 else None
@@ -125,6 +127,7 @@ def main() -> None:
     parser.add_argument("--grown", type=int, default=64)
     parser.add_argument("--seconds", type=int, default=240, help="of load")
     parser.add_argument("--pause", type=float, default=3, help="seconds between faults")
+    parser.add_argument("--together", type=int, default=0, help="with 1, each folder is a stem")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--keep", type=Path, help="use this folder, and leave it")
     args = parser.parse_args()

@@ -36,13 +36,13 @@ class = [
 """
 FOLDER = """
 [[keys]]
-name = "jobs/{number}"
+name = "job-{number}"
 count = 10
 prefill = true
 size = {{ fixed = "0B" }}
 [[class]]
 name = "list-{number}"
-keys = "jobs/{number}"
+keys = "job-{number}"
 op = "list"
 streams = 1
 rate = 10.0
@@ -187,7 +187,9 @@ def measure_lists(cluster: Cluster, args: argparse.Namespace) -> dict[str, objec
     folders = "".join(FOLDER.format(number=number) for number in range(FOLDERS))
     (load := cluster.folder / "lists.toml").write_text(SMALL.split("keys =")[0] + folders)
     report = cluster.folder / "report.json"
-    bench = ["bench", load, "--warmup=0s", "--duration=5s", "--json", report]
+    # A workload's names have one folder, so that must be the stem.
+    cluster.run("mb", "kh://listed", f"--together={int(not args.spread)}")
+    bench = ["bench", load, "--bucket=listed", "--warmup=0s", "--duration=5s", "--json", report]
     cluster.run(*bench)
 
     def cost_us() -> int:
@@ -247,6 +249,7 @@ def main() -> None:
     parser.add_argument("--disks", type=int, default=10000)
     parser.add_argument("--groups", type=int, default=30, help="how many each change moves")
     parser.add_argument("--readers", type=int, default=500, help="of the whole map, at once")
+    parser.add_argument("--spread", action="store_true", help="list folders that are no stems")
     parser.add_argument("--shards", type=int, default=16)
     parser.add_argument("--together", nargs="+", default=["0", "1", "2", "3"], help="or `default`")
     args = parser.parse_args()

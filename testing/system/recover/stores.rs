@@ -37,6 +37,11 @@ async fn records_versions_receipts_counts_and_feeds_are_loaded_from_stores_into_
     };
     let version = first(&farm).await;
     farm.put("a", &random_bytes(2, 10)).await;
+    let is_counted = |status: &serde_json::Value| {
+        let holding = &status["usage"]["holdings"][0];
+        holding["objects"] == OBJECTS + 2 && holding["bytes"] == OBJECTS + 20
+    };
+    farm.cluster.wait_status("they are counted, with the old version", is_counted);
     farm.cluster.wait_healthy();
     farm.cluster.kill_all();
     members(&farm.cluster, 1).iter().for_each(|name| farm.cluster.wipe(name));
@@ -53,8 +58,7 @@ async fn records_versions_receipts_counts_and_feeds_are_loaded_from_stores_into_
     farm.assert_holds("a", &random_bytes(2, 10)).await;
     let versions = farm.cluster.run(&["ls", "--versions", &format!("kh://{BUCKET}/a")]);
     assert_eq!(versions.lines().count(), 2, "{versions}");
-    farm.cluster
-        .wait_status("they are counted", |it| it["usage"]["holdings"][0]["objects"] == OBJECTS + 1);
+    farm.cluster.wait_status("they are counted as before", is_counted);
 
     farm.put("last", &random_bytes(3, 1)).await;
     let (mut from, mut names) = (WatchFrom::Start, Vec::new());

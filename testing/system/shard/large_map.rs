@@ -14,7 +14,11 @@ use crate::harness::Shard;
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn storage_nodes_take_turns_at_a_large_map_and_all_get_it() {
     let shard = Shard::start(1, "").await;
-    assert!(Swap::set("page", Some(noise(4 << 10))).send(&shard.client()).await.unwrap());
+    shard
+        .client()
+        .execute(Swap::set("page", Some(noise(4 << 10))).command(), soon())
+        .await
+        .unwrap();
     let put_off = async |role| {
         let callers = Vec::from_iter((0..48).map(|_| shard.connect(role).root()));
         // So that each has its line, and they all ask at once.
