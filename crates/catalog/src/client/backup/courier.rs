@@ -4,8 +4,6 @@ use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
 use keelhaul_model::BucketId;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -13,29 +11,17 @@ use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::conversion::{Conversion, Rules};
+use super::error::BackupError;
 use super::file::Row;
 use super::loader::Loader;
-use super::salvage::{Pages, Part};
-use super::{BackupError, Progress, on_any_thread, record_in};
+use super::part::{Pages, Part};
+use super::work::{Progress, Stores, on_any_thread, record_in};
 use crate::format::keys::Space;
 use crate::shard::Shard;
-use crate::transport::ShardSet;
-use crate::transport::recovery::{Carried, Destination, Job, Report, Visit};
+use crate::transport::recovery::{Carried, Destination, Job, Report};
 
 /// How long a question about a job waits for its end. It is as often as `recover` shows its progress.
 const REPORT_AFTER: Duration = Duration::from_secs(1);
-
-/// What a courier needs of the process that it runs in. The errors are for people.
-pub trait Stores: Send + Sync + 'static {
-    /// The store that was set aside under this number.
-    fn open(&self, store: u64) -> BoxFuture<'_, Result<Visit, String>>;
-
-    /// A table file of `rows`, which are in order.
-    fn table(&self, rows: Vec<(Bytes, Bytes)>) -> BoxFuture<'_, Result<Bytes, String>>;
-
-    /// A way to the shards of `generation`.
-    fn shards(&self, generation: u64) -> Result<Arc<dyn ShardSet>, String>;
-}
 
 type Running = (Progress, AbortOnDropHandle<Result<Carried, BackupError>>);
 

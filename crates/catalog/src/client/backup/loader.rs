@@ -10,9 +10,9 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::conversion::{Conversion, START_MS};
-use super::courier::Stores;
+use super::error::BackupError;
 use super::file::Row;
-use super::{BATCH_ROWS, BackupError, Progress, on_any_thread};
+use super::work::{BATCH_ROWS, Progress, Stores, on_any_thread};
 use crate::format::commands::{Action, Command, Entry, Swap};
 use crate::format::guard::Guard;
 use crate::format::keys::Space;

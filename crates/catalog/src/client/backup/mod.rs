@@ -9,16 +9,16 @@ mod error;
 pub(crate) mod file;
 mod loader;
 mod parcel;
+mod part;
 mod restore;
 mod restrictions;
 mod salvage;
 mod successors;
 mod versions;
+mod work;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Read, Write};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use keelhaul_model::checksum::BodySum;
@@ -26,10 +26,9 @@ use keelhaul_model::chunk::Scheme;
 use keelhaul_model::cluster::{ClusterMap, Restored};
 use keelhaul_model::level::{self, Misfit};
 use keelhaul_model::{GroupId, now_ms};
-use tokio_util::task::AbortOnDropHandle;
 
 use self::buckets::Buckets;
-pub use self::courier::{Couriers, Stores};
+pub use self::courier::Couriers;
 pub use self::error::BackupError;
 use self::file::{Reader, Row, Writer};
 pub use self::loader::is_for_a_load;
@@ -40,41 +39,14 @@ use self::restrictions::{Retentions, narrow, publishes};
 pub use self::salvage::Salvage;
 use self::successors::Successors;
 use self::versions::VersionRows;
+use self::work::{BATCH_ROWS, record_in};
+pub use self::work::{Progress, Stores};
 use super::history::History;
 use super::router::{Bounds, Router, Scan};
 use crate::format::keys::{MAP, NamePosition, Space};
-use crate::format::records::{Kept, Receipt, Record};
+use crate::format::records::{Receipt, Record};
 use crate::transport::recovery::Visit;
-use crate::{Error, Referrer, format};
-
-/// For each read or write. More makes a backup quicker, and clients' commands wait longer behind
-/// it.
-const BATCH_ROWS: usize = 1024;
-
-/// Counts the objects that a salvage or a restore has dealt with so far.
-#[derive(Clone, Debug, Default)]
-pub struct Progress(Arc<AtomicU64>);
-
-impl Progress {
-    /// The count.
-    pub fn objects(&self) -> u64 {
-        self.0.load(Relaxed)
-    }
-
-    fn add(&self, objects: u64) {
-        self.0.fetch_add(objects, Relaxed);
-    }
-
-    fn take_back(&self, objects: u64) {
-        self.0.fetch_sub(objects, Relaxed);
-    }
-}
-
-/// Runs `work` as a task of its own, until it ends or this is dropped.
-async fn on_any_thread<T: Send + 'static>(work: impl Future<Output = T> + Send + 'static) -> T {
-    let ended = AbortOnDropHandle::new(tokio::spawn(work)).await;
-    ended.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))
-}
+use crate::{Error, format};
 
 pub(super) async fn back_up(router: &Router, out: impl Write) -> Result<u64, BackupError> {
     let mut writer = Writer::start(out)?;
@@ -335,13 +307,4 @@ impl<R> Backup<R> {
     pub fn make_private(&mut self) {
         self.buckets.make_private();
     }
-}
-
-/// That of a row which is an object or a kept version.
-fn record_in(key: &[u8], value: &Bytes) -> Result<Option<Record>, Error> {
-    Ok(match Referrer::of_key(key) {
-        Some(Referrer::Object) => Some(format::decode(value)?),
-        Some(Referrer::Kept) => Some(format::decode::<Kept>(value)?.record),
-        _ => None,
-    })
 }

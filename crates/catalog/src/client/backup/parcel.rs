@@ -12,8 +12,9 @@ use keelhaul_model::cluster::Shard;
 use prost::Message;
 
 use super::conversion::Conversion;
+use super::error::BackupError;
 use super::loader::Loader;
-use super::{BackupError, Progress};
+use super::work::Progress;
 use crate::map::Maps;
 use crate::map::routes::Range;
 use crate::transport::Query;
