@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Runs real keepers and gateways beside thousands of disks, and prints a line of JSON for each step.
 
 `keelhaul-stand-ins` answers for the disks, at loopback addresses of their own, and the keeper places
@@ -17,7 +16,7 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-from growth import Cluster
+from bench.fill.growth import Cluster
 
 DISKS_PER_MACHINE, DISKS_PER_PROCESS, PORT = 12, 1200, 17410
 ROLES = ("keeper", "gateway", "catalog", "storage")

@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Grows a local cluster's catalog under load and faults, and judges what its clients saw.
 
 The bucket has a feed, keeps its versions, and is mirrored. Every few seconds a node is killed or
@@ -17,7 +16,7 @@ import time
 from collections import Counter
 from pathlib import Path
 
-from growth import Cluster
+from bench.fill.growth import Cluster
 
 FOLDERS = 16
 KEYS = """

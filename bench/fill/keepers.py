@@ -1,4 +1,3 @@
-#!/usr/bin/env python3
 """Times an audit and a collection with one keeper and with four, in turn, and prints JSON.
 
 Each keeper has a core of its own, as it would on a machine of its own. The other nodes share the
@@ -14,7 +13,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from growth import Cluster, metric
+from bench.fill.growth import Cluster, metric
 
 KEEPERS = 4
 FILL = """
