@@ -72,31 +72,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     recovery.rebuilt = Default::default();
     let _ = fs::remove_dir_all(dir.join(REPLICAS));
     let (mut pending, retired) = resumed?;
-    if pending.done == Stage::Salvaged {
-        cluster.iter().try_for_each(|it| it.down(false))?;
-        if pending.begins_closed {
-            deploy::pin_keys_to_their_tokens(dir)?;
-        }
-        if pending.replaces_token_key {
-            (wishes.replace_token_key)(dir)?;
-        }
-        deploy::set_generation(dir, pending.generation)?;
-        cluster.iter().try_for_each(Cluster::renew_shards)?;
-        pending.save(dir, Stage::Installed)?;
-    }
-    match &cluster {
-        Some(cluster) => cluster.start_for_load(),
-        None => note!(
-            "Install the new configs. On every machine, stop the nodes, copy their folders from {} again, \
-             run each catalog member once with --create, and start the nodes.",
-            dir.join("nodes").display()
-        ),
-    }
-    if pending.is_in_stores && cluster.is_none() {
-        note!(
-            "The members have the salvage. Keep them running, with their data, until it is loaded."
-        );
-    }
+    install(dir, &mut pending, cluster.as_ref(), &wishes)?;
     let (roster, salvage) = (deploy::roster(dir)?.unwrap_or(roster), pending.salvage(dir));
     let file = open(pending.backup.as_ref().unwrap_or(&salvage))?;
     let salvages = recovery.backup.as_ref().map(|it| salvages_since(dir, it.map.origin));
@@ -124,6 +100,41 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         None => Ok(()),
     };
     started.context("the catalog is loaded; run `keelhaul cluster up` once every node can start")
+}
+
+/// Writes the new generation's configs, and starts its nodes or tells the operator to.
+fn install(
+    dir: &Path,
+    pending: &mut Pending,
+    cluster: Option<&Cluster>,
+    wishes: &Wishes<'_>,
+) -> anyhow::Result<()> {
+    if pending.done == Stage::Salvaged {
+        cluster.into_iter().try_for_each(|it| it.down(false))?;
+        if pending.begins_closed {
+            deploy::pin_keys_to_their_tokens(dir)?;
+        }
+        if pending.replaces_token_key {
+            (wishes.replace_token_key)(dir)?;
+        }
+        deploy::set_generation(dir, pending.generation)?;
+        cluster.into_iter().try_for_each(Cluster::renew_shards)?;
+        pending.save(dir, Stage::Installed)?;
+    }
+    match cluster {
+        Some(cluster) => cluster.start_for_load(),
+        None => note!(
+            "Install the new configs. On every machine, stop the nodes, copy their folders from {} again, \
+             run each catalog member once with --create, and start the nodes.",
+            dir.join("nodes").display()
+        ),
+    }
+    if pending.is_in_stores && cluster.is_none() {
+        note!(
+            "The members have the salvage. Keep them running, with their data, until it is loaded."
+        );
+    }
+    Ok(())
 }
 
 /// Nobody else would start a local cluster's members again.
