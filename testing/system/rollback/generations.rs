@@ -132,6 +132,7 @@ fn p1_h_an_agreement_that_comes_late_does_not_cover_a_later_loss() {
         Ok(())
     };
     let wishes = Wishes {
+        keeping: Default::default(),
         abandon: Vec::new(),
         backup: None,
         agree,
