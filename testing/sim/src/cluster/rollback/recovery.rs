@@ -107,32 +107,13 @@ impl Rollbacks<'_> {
         exposure: Option<Exposure>,
         island: &[Rc<Machine>],
     ) {
-        let inspect = |it: &Vec<u8>| Backup::inspect(&it[..]).expect("it is whole").closed();
         let world = self.world;
         let still_served = match exposure.filter(|it| it.has_evidence && !it.has_lost_keys) {
             Some(exposure) => self.facts.renew(exposure.since).await,
             None => Vec::new(),
         };
         tracing::info!("RECOVER");
-        // The shards that an island has most of are replaced, with their folders.
-        let keeping = if island.is_empty() && kernel::chance(0.5) {
-            Keeping::Stores
-        } else {
-            Keeping::BySize
-        };
-        let new_replica = crate::cluster::disk::replicas(world.keeper_node());
-        let mut recovery = Recovery {
-            keeper: world.keeper_node(),
-            ledger: world.ledger.borrow().clone(),
-            abandon: Vec::new(),
-            stopped: Default::default(),
-            backup: backup.as_ref().map(inspect),
-            rebuilt: Default::default(),
-            keeping,
-            staying: world.roster.borrow().shards.iter().flatten().cloned().collect(),
-            new_replica: Box::new(move || Ok(new_replica())),
-            report: |line| tracing::info!("{line}"),
-        };
+        let mut recovery = self.recovery(backup.as_deref(), island);
         let (plan, retired, salvage) = retire(&mut recovery).await;
         // Whatever is confirmed meanwhile is not in the salvage.
         sleep(up_to(&[0, 4000])).await;
@@ -190,6 +171,32 @@ impl Rollbacks<'_> {
                 self.facts.delete_what_was_given_up(&self.operator.client()).await;
             }
             require!(self.await_service().await, Check::Recovery, "a new generation has stopped");
+        }
+    }
+
+    fn recovery(&self, backup: Option<&[u8]>, island: &[Rc<Machine>]) -> Recovery {
+        let inspect = |it: &[u8]| Backup::inspect(it).expect("it is whole").closed();
+        let world = self.world;
+        // The shards that an island has most of are replaced, with their folders.
+        let keeping = if island.is_empty() && kernel::chance(0.5) {
+            Keeping::Stores
+        } else {
+            Keeping::BySize
+        };
+        let new_replica = crate::cluster::disk::replicas(world.keeper_node());
+        let staying = world.roster.borrow().shards.iter().flatten().cloned().collect();
+        let ledger = world.ledger.borrow().clone();
+        Recovery {
+            keeper: world.keeper_node(),
+            ledger,
+            abandon: Vec::new(),
+            stopped: Default::default(),
+            backup: backup.map(inspect),
+            rebuilt: Default::default(),
+            keeping,
+            staying,
+            new_replica: Box::new(move || Ok(new_replica())),
+            report: |line| tracing::info!("{line}"),
         }
     }
 
