@@ -224,7 +224,7 @@ def leaders_that_fail_their_callers(nemesis: Any) -> None:
             nemesis.claim([499], took < HANDED_OVER_WITHIN_S, what)
 
 
-@apart(495, 496, 497, 500)
+@apart(495, 496, 497, 500, 520)
 def calls_beside_a_gateway_that_half_works(nemesis: Any) -> None:
     farm = nemesis.farm
     shell(*farm.command("mb", "kh://settings"))
@@ -232,8 +232,11 @@ def calls_beside_a_gateway_that_half_works(nemesis: Any) -> None:
     run_job(nemesis, "run_away", 500)
     gateway = nemesis.pick("gateway")
     cut = ", ".join(f"{gateway.ip} . {it.ip}" for it in farm.all("storage", "catalog"))
-    run_job(nemesis, "outrun_a_gateway", 497, FAULT=f"add element ip rig cut {{ {cut} }}")
-    farm.mend()
+    for job, promise in (("outrun_a_gateway", 497), ("upload_alone", 520)):
+        run_job(nemesis, job, promise, FAULT=f"add element ip rig cut {{ {cut} }}")
+        farm.mend()
+        nemesis.heal()
+        time.sleep(5)
 
 
 def run_bench(nemesis: Any, seconds: int) -> dict[str, Any]:

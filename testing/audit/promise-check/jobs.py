@@ -344,8 +344,30 @@ def outrun_a_gateway(_: keelhaul.Client) -> None:
     claim([497], is_right, "a download did not go on with its version")
 
 
+def upload_alone(_: keelhaul.Client) -> None:
+    """Each has a client to itself. FAULT is as above."""
+
+    def finish(writer: keelhaul.Writer) -> float:
+        start = time.monotonic()
+        writer.write(data)
+        writer.commit()
+        return time.monotonic() - start
+
+    clients, data = [keelhaul.Client(connections=3) for _ in range(9)], os.urandom(400_000)
+    writers = [it.writer(BUCKET, f"{PREFIX}{number}") for number, it in enumerate(clients)]
+    for writer in writers:
+        writer.write(data * 4)
+    time.sleep(1)
+    subprocess.run(["nft", os.environ["FAULT"]], check=True)
+    with ThreadPoolExecutor(len(writers)) as pool:
+        slowest = max(pool.map(finish, writers))
+    # The promise's second, and as long again to send its bytes anew.
+    claim([520], slowest < 2, f"an upload took {slowest:.2f} s beside a cut gateway")
+
+
 RESENDS = resend_by_a_command, outlive_the_bucket, resend_beside_a_pause
 JOBS = {it.__name__: it for it in (fail, lose_the_cluster, *RESENDS, fork, stall)}
 JOBS |= {it.__name__: it for it in (close_a_writer, transfer_files)}
 JOBS |= {it.__name__: it for it in (pipe_downloads_into_uploads, run_away, outrun_a_gateway)}
+JOBS["upload_alone"] = upload_alone
 JOBS[sys.argv[1]](keelhaul.Client())
