@@ -89,6 +89,7 @@
 - [A storage node answers for its status on threads of their own](status-threads.md). Busy nodes had been taken for dead.
 - [The keeper is sent, and looks into, only the groups that have changed](surveys-of-what-changed.md). Each second's survey cost as much as the cluster was large.
 - [The sweep goes by windows of groups that fit its filter](sweep-in-windows.md). The sweep's filter had to hold every chunk of the cluster.
+- [Real keepers are measured beside stand-ins for ten thousand disks](ten-thousand-disks.md). The keeper lost its lead again and again beside ten thousand disks.
 - [A report that is true in both directions](true-health-report.md). Lost means known to be gone, and garbage is never taken for a lack of copies.
 - [A write's outcome is unknown only if an attempt sent its whole body](unknown-outcomes.md). Otherwise the application can rely on its having failed.
 - [The keeper asks every storage node itself](watching-storage-nodes.md). Letting nodes ask each other was cheaper, and hid those that the keeper could not reach.

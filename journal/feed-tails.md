@@ -30,6 +30,7 @@ A shard knows subscriptions only by their hashes. So each member hashes the firs
 
 On a busy machine, with 500 puts a second on eight shards, a put took 3.3 to 3.7 ms of CPU with no watcher, and 2.3 to 2.9 with 100. That difference is noise. The gateway read the
 catalog 0.1 times for each put. A run with 1,000 watchers gave no figure: each was a process, and the gateway's budget had no room for so many connections.
+From one process, on a release build with 300 puts a second, 1,000 watchers made a put take 1.03, 1.11 and 1.02 times the CPU.
 
 A seat was at first charged 5 KiB, which broke the promise that a parked watch costs at most 8.
 

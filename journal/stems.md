@@ -62,4 +62,7 @@ After growing from 4 shards to 32, and from 16 to 32, the busiest took 1.2 times
 
 Objects that are only one folder deep have no stem at the default, since a list of that folder must also find the stems beneath it. Such a bucket needs `--together 1`.
 
+To give those a stem was weighed. The list would then need a record that says whether the folder has subfolders, and a first put beneath it would need that record's shard too.
+And one large folder, such as `images/`, would be confined to four shards. On a release build such a list takes 2.2 ms of CPU with 4 shards and 18 to 25 with 64, where a stem's takes 0.7 with either.
+
 **Topic:** The catalog. A folder is listed by one shard, and a busy one can still be split.
