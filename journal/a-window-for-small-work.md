@@ -3,7 +3,7 @@
 While a gateway's tasks wait for cores and its small requests are slow, it keeps only a few dozen of them under way for each thread. The rest wait in the
 fair queue, where they are not refused until half of their time has gone.
 
-**Status:** in force, beside [the rate](pacing-the-cpu.md). It ends the collapse, and **misses the aim of 100 ms** for a modest client on the machine that we had.
+**Status:** in force, beside [the rate](pacing-the-cpu.md). It ends the collapse, costs some goodput where there was no collapse, and **misses the aim of 100 ms** for a modest client on the machine that we had.
 
 ## The problem
 
@@ -26,6 +26,8 @@ catalog's 8 s and were sent again. Puts that were given up left chunks on some n
 The window of 36 ms opened too far. A gateway's threads ask for short turns, so its ticks were mostly within 12 ms while it waited for a core 80% of the time. Meanwhile the leader's one Raft thread had 8% of a core, and
 commits took 120 to 260 ms. The rate's own target could not be lowered, since that would slow bulk on any noisy host.
 
+It first moved by 3% a tick. Late ticks are also few, so it took seconds to close as a crowd came, and the benchmark's runs are of that form. It now moves by the time that has passed.
+
 A request counts for only four usual requests' time, so nothing has to give a permit back before it waits for its client, and a dead disk cannot fill the window.
 
 ## Refusals are not cheap
@@ -39,6 +41,13 @@ The claims that were left came by two ways. Twelve slow trials with no wait for 
 
 A leader that serves 50 operations a second now reports its longest recent wait, and the callers' patience grows with the square of that. Sixteen times that wait still left three claims in three runs, after failures of 197, 766 and
 1,047 ms with waits of 9, 26 and 43. The price is that a busy leader on starved cores keeps a bad link for up to 6 s, and a link that is only slow for good.
+
+## Open
+
+- The modest client still waits behind the window itself. With 48 calls in flight and no crowd, three cores had a p99 of 75 ms for puts and 60% of the most; with 240, 145 ms and all of it. So on that machine the two aims hardly meet.
+- A gateway can leave a ping unanswered for 600 ms as a crowd comes. In one run, clients left ten connections for that, and sent 1,035 attempts again. That run also had the most repairs.
+- A leader whose link loses 2% of its packets passes nearly every trial, so it stays, and one put in a hundred waits 200 ms for TCP.
+- In the simulator, with an election timeout of 150 ms and one slow storage disk, the lead went round all members every few seconds (`history 14`, before this change). That was not traced.
 
 ## Wrong guesses
 

@@ -218,15 +218,16 @@ impl CpuQueue {
             tick = started.elapsed();
             rate = next_rate(rate, if is_busy { tick.div_duration_f64(target) } else { 0.0 });
             let is_crowded = is_busy && tick > SHARED_TARGET && count.usual > SLOW;
-            window = next_window(window, is_crowded.then_some(under_way));
+            window = next_window(window, tick, is_crowded.then_some(under_way));
         }
     }
 }
 
-/// It follows most ticks, so a host that takes the cores away now and then does not close it. It falls at once
-/// to twice what is `crowded` under way, since more than that has held nothing back.
-fn next_window(window: f64, crowded: Option<f64>) -> f64 {
-    let next = crowded.map_or(window * 1.03, |under_way| window.min(2.0 * under_way) / 1.03);
+/// It moves by 3% in the time of a prompt tick, either way, so a host that takes the cores away for less than half
+/// of the time does not close it. It falls at once to twice what is `crowded` under way, since more has held nothing back.
+fn next_window(window: f64, tick: Duration, crowded: Option<f64>) -> f64 {
+    let step = 1.03_f64.powf(tick.div_duration_f64(2 * TICK).clamp(1.0, 1000.0));
+    let next = crowded.map_or(window * step, |under_way| window.min(2.0 * under_way) / step);
     next.clamp(LEAST_WINDOW, MOST_WINDOW)
 }
 

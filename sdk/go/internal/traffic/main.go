@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"log"
@@ -50,7 +51,7 @@ func main() {
 	defer cancel()
 	body, first := make([]byte, 1<<20), open()
 	rand.Read(body)
-	if _, err := first.CreateBucket(ctx, bucket, nil); err != nil {
+	if _, err := first.CreateBucket(ctx, bucket, nil); err != nil && !errors.Is(err, keelhaul.ErrBucketExists) {
 		log.Fatal(err)
 	}
 	for _, c := range classes {
