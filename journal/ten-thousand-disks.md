@@ -15,9 +15,9 @@ It had six cores, two keepers with two threads each, and one gateway.
 | What happened | Why | What was done |
 |---|---|---|
 | The leader did nothing else for 54 s, and the other keeper then began the same work. | It made 153,000 coded groups in one plan, at a third of a millisecond each. | A plan makes 4,096 at most, and a large pool is topped up whenever it lacks so many. To plan on another thread would still have held every other change of the map up. |
-| With 1,200 disks, one dead machine made 520 changes of the map, at 35 a second. A node that is 64 behind reads the whole map. | A move whose leavers had been retired by another's change still made one of its own, for the few that had ended since. Each also looked at every group, twice. | It makes none. The moves that are under way are found once for each map, and a change's checks look only at the pages that differ. |
+| With 1,200 disks, one dead machine made 520 changes of the map, at nearly 30 a second. A node that is 64 behind reads the whole map. | A move whose leavers had been retired by another's change still made one of its own, for the few that had ended since. Each also looked at every group, twice. | It makes none. The moves that are under way are found once for each map, and a change's checks look only at the pages that differ. |
 | Half of the reports said that the gateway did not answer. | After a probe it rested for 2 ms a node, which is 20 s, and a report waits for 5. A probe also sent 21 KB to every node and back. | It rests for a second at most, and sends large packets to 256 nodes in turn. |
-| The lead changed four times in 15 s of repair. | 9,000 handshakes at once kept its renewals waiting. Both keepers also asked every node each second, because some were down. | `generate` gives a keeper a thread more for every 2,500 disks. Nodes that answer are asked again 1,024 at a time. |
+| The lead changed four times in 15 s of repair. | Probably its renewals waited behind 9,000 handshakes. Both keepers also asked every node each second, because some were down. | `generate` gives a keeper a thread more for every 2,500 disks. Nodes that answer are asked again 1,024 at a time. |
 | After a power cut, the keeper ran out of files. | It has two links to each disk, and the machine allowed 20,000. | Nothing. The systemd units allow a million. |
 
 A sixth was reasoned, since the stand-ins share their copies of the map. After a power cut the root would have built 10,000 answers of 6 MB at once, and held each until it was sent. It now

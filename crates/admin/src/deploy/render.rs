@@ -19,7 +19,7 @@ const HEADER: &str = "# Generated from the cluster's topology file. Make changes
 /// The whole farm fits in a gateway of 4 GiB. It keeps 8 threads all but full, and 16 halve its waits.
 const MEMORY_PER_GATEWAY_THREAD: Size = Size::mib(256);
 
-/// With fewer threads, the handshakes of one repair keep a keeper from renewing its lead.
+/// A repair dials thousands of disks at once, and the keeper must renew its lead meanwhile.
 const DISKS_PER_KEEPER_THREAD: usize = 2500;
 
 /// A smaller `node.memory` is a slip, such as megabytes for gigabytes.

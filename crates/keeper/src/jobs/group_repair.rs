@@ -313,10 +313,11 @@ impl GroupRepair {
     /// Takes the leavers off the map, unless the group has moved again since it was surveyed.
     async fn retire_leavers(&self) -> Result<(), Error> {
         let GroupSurvey { number, group: surveyed, .. } = &self.group_survey;
-        let map = self.keeper.map();
-        let has_company = self.keeper.moved.lock().add(*number, surveyed.epoch, &map);
+        // The map is taken under the lock, so that no older one has a later move forgotten.
+        let has_company = self.keeper.moved.lock().add(*number, surveyed.epoch, &self.keeper.map());
         if has_company {
-            let time = (GATHER_PER_NODE * map.storage_nodes.len() as u32).min(MAX_GATHER);
+            let nodes = self.keeper.map().storage_nodes.len() as u32;
+            let time = (GATHER_PER_NODE * nodes).min(MAX_GATHER);
             let is_over = |map: &Arc<ClusterMap>| map.groups[number.index()] != *surveyed;
             let _ = timeout(time, self.keeper.maps.clone().wait_for(is_over)).await;
         }
