@@ -244,9 +244,6 @@ fn show(policy: &Policy) -> anyhow::Result<()> {
         let left = humantime::format_duration(Duration::from_secs(left));
         output::line(format!("awaited  {}, in maintenance for {left} more", nodes.join(", ")))?;
     }
-    if policy.pieces_share_domains {
-        output::line("allowed  several pieces of a chunk in one failure domain")?;
-    }
     let tenants = (policy.tenant_limits.iter().map(|it| &it.tenant))
         .chain(policy.quotas.iter().map(|it| &it.tenant))
         .chain(policy.expiry_rules.iter().map(|it| &it.tenant));
