@@ -199,6 +199,7 @@
 - [A storage node's index is short sorted vectors, at 49 bytes a chunk](chunk-index.md). A hash table paused for 641 ms, and a B-tree took twice the memory.
 - [A storage node treats each position in a coded group as a group of its own](coded-columns.md). A node may return to a group at another position.
 - [A storage node writes large chunks with direct I/O, from one shared buffer](direct-writes.md). We first chose buffered writes, by a measurement that misled us.
+- [Holding bulk writes back did not quicken small puts](disk-as-a-queue.md). On a shared disk, what is ahead of a sync is other nodes' bulk.
 - [Large uploads are erasure-coded in the gateway, as they pass](erasure-coding.md). Converting copies later would write 4.5 times the bytes, in place of 1.5.
 - [A storage node trusts nothing that a failed sync covered](failed-syncs.md). Linux reports success for the next one.
 - [The gateway sends each block to all three storage nodes itself](fan-out-not-chain.md). A chain of nodes cost 5 to 20% more CPU.

@@ -36,6 +36,20 @@ and 2,403 to 2,119, 2,176 and 2,285, and `farm-mix` cost no less. We had taken t
 In `farm-mix` a gateway made 1,100 calls a second to change a socket's limit, as each burst found its size of batch again. Remembering that size (`XKB`) cost
 8.50, 7.56 and 8.35 s/GB, against 9.05, 7.75 and 8.47 without, and 8.46, 7.71 and 8.23 with no prefetching either.
 
+## Beside the peers
+
+MB/s on the 32 quiet cores: the median of three rounds, and the worst. One generator drove each system and checked every byte, with 13 cores, and the servers had 19. Keelhaul had one gateway
+and seven storage nodes. The build had the patch, with prefetching, and for S3's puts [a wider window](seals-in-rounds.md#eight-stripes), neither of which is in the product. SeaweedFS's puts were not run.
+
+| | Native | A gateway's own front | A separate front | MinIO | SeaweedFS | Native; own front, over the best peer | Target |
+|---|---|---|---|---|---|---|---|
+| 32 gets of 4 MiB | 4,279 (4,080) | 5,212 (5,139) | 3,516 (3,450) | 3,617 (3,468) | 4,660 (4,581) | 0.92; 1.12 | 1.6; 1.1 |
+| 32 puts of 4 MiB | 2,176 (2,119) | 1,980 (1,729) | 1,554 (1,429) | 2,084 (1,772) | | 1.04; 0.95 | 1.6; 1.2 |
+| One get of 256 MiB | 903 (900) | 737 (654) | 715 (690) | 535 (497) | 450 (436) | 1.7; 1.4 | 4; 1.5 |
+| One put of 256 MiB | 680 (669) | 490 (471) | 431 (377) | 387 (381) | | 1.8; 1.3 | 3; 1.5 |
+
+The native gets are four times what one connection carries, and S3's, on 32 sockets, are faster.
+
 ## Where the time goes
 
 On the busy machine, at 1.3 GB/s, the thread that read the client's socket spent 11 of a block's 12.8 us:

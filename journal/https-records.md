@@ -24,6 +24,9 @@ but its ranges overlap, as do those of gets with no cache. On three cores of a b
 
 With 600 stalled clients, a download holds 131 KiB of a front and its sockets, where it held 174. An upload holds 204, where it held 216.
 
+When it landed, one run on twelve cores of a busy machine gave 3,701 MB/s against 3,467 for 32 gets of 800 MiB of objects, and 1,066 against 1,059 for one get of 256 MiB.
+The stalled clients' memory was not measured again.
+
 ## Is it safe for strangers?
 
 This was first left out, because it puts our record layer before anyone with an address. But the native port does that already, since a token comes after

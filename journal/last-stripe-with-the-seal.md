@@ -3,7 +3,7 @@
 Most of the farm's slow uploads are one stripe, so each sent six appends and then six seals with no bytes. They are now six requests.
 That saves the gateway and the storage nodes about 8% of a slow upload's CPU.
 
-**Status:** in force.
+**Status:** in force, except for uploads so slow that they [seal in rounds](seals-in-rounds.md).
 
 ## The figures
 
@@ -25,6 +25,6 @@ stripes would run dry there. It is therefore done only if every node's seals hav
 A prototype sent the cells only with the first try of the seal. But a try ends as soon as two nodes have refused its epoch, which
 cancels the others halfway. So every try carries them.
 
-**Syncing slow uploads in rounds was not built.** In a prototype, rounds of 50 ms gave 10.2, 11.9 and 9.7 s/GB against 10.6, 11.2 and 10.8, in memory. It has not been timed on a disk.
+**Rounds on the storage nodes were not built.** In a prototype, rounds of 50 ms gave 10.2, 11.9 and 9.7 s/GB against 10.6, 11.2 and 10.8, in memory. It has not been timed on a disk.
 
 **Topic:** Speed. Half of a slow upload's requests to storage had no bytes.

@@ -34,14 +34,16 @@ to sockets 7,100 times a second, and 2,800 of those writes had 2 KiB or less.
 
 An append of copies has up to 64 blocks, and one of a cell 16. So four appends in flight were a quarter as much for a coded chunk, and a lone upload waited for their answers.
 
-| One put of 256 MiB, MB/s | 32 quiet cores | Twelve overloaded ones |
-|---|---|---|
-| Four stripes | 680, 712, 669 | 233, 230, 289 |
-| **Eight** | | 359, 358, 472 |
-| Four, and a window of 4 MiB for the client | | 321, 304, 369 |
-| Eight, and that window | 929, 892, 908 | 273, 423, 400 |
+| One put of 256 MiB, MB/s | 32 quiet cores | Twelve of a busy machine | Twelve that builds shared |
+|---|---|---|---|
+| Four stripes | 680, 712, 669 | 638, 546, 573 | 233, 230, 289 |
+| **Eight** | | 676, 532, 575 | 359, 358, 472 |
+| Four, and a window of 4 MiB for the client | | | 321, 304, 369 |
+| Eight, and that window | 929, 892, 908 | 710, 721, 697 | 273, 423, 400 |
 
-Thirty-two puts at once gained nothing from either. The stripes come from the same pool as before, so a gateway's bound is unchanged. The wider window was left out,
-since each fast upload would hold more.
+So eight alone help only where storage is slow to answer. Elsewhere the client's window of 2 MiB binds next, and both together give a quarter to a third more. That window was
+not widened: each fast upload would hold more, and what it costs small operations has not been measured. It is `XSW=256` in [the patch](patches/bulk-switches.patch).
+
+Thirty-two puts at once gained nothing from either. The stripes come from the same pool as before, so a gateway's bound is unchanged.
 
 **Topic:** Speed. Each slow upload paid for thirteen syncs of its own.
