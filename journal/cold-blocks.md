@@ -50,6 +50,9 @@ and seven storage nodes. The build had the patch, with prefetching, and for S3's
 
 The native gets are four times what one connection carries, and S3's, on 32 sockets, are faster.
 
+The Go client made 1,020 (906), 833 (681), 719 (710) and 519 (519) in those four rows, with five cores of an overloaded machine and the servers of `05d994d3` on seven.
+Those cannot be compared with the table. Python was not timed.
+
 ## Where the time goes
 
 On the busy machine, at 1.3 GB/s, the thread that read the client's socket spent 11 of a block's 12.8 us:
