@@ -1,5 +1,7 @@
 //! What members say to each other, and what they put in the log.
 
+use std::collections::HashSet;
+
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_model::Term;
@@ -227,6 +229,16 @@ impl Payload {
         bytes
     }
 
+    /// Leaves only the last write of each key. Most commands change their range's tally, and each write of that
+    /// would cost every member a row in its store, and every witness room in its archive.
+    pub(super) fn drop_overwritten(&mut self) {
+        let mut written = HashSet::with_capacity(self.effects.len());
+        let are_last =
+            self.effects.iter().rev().map(|it| it.kind > 1 || written.insert(&it.first[..]));
+        let mut are_last = Vec::from_iter(are_last);
+        self.effects.retain(|_| are_last.pop().unwrap_or(true));
+    }
+
     pub(super) fn has_effects(&self) -> bool {
         !self.effects.is_empty()
     }
@@ -243,5 +255,24 @@ impl Payload {
             3 => Ok(Effect::Ingest(first)),
             _ => Err(DiskError::Failed("the log was written by a newer program".into())),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_entry_keeps_the_last_write_of_each_key_and_every_span_in_order() {
+        let put = |key: &'static str, value: &'static str| Effect::Put(key.into(), value.into());
+        let (delete, span) =
+            (Effect::Delete("b".into()), Effect::DeleteSpan("a".into(), "z".into()));
+        let kept = [put("c", "1"), span.clone(), span, put("a", "2"), delete];
+        let mut payload = Payload::default();
+        for effect in [put("a", "1"), put("b", "1")].into_iter().chain(kept.clone()) {
+            payload.push(effect);
+        }
+        payload.drop_overwritten();
+        assert_eq!(Vec::from_iter(payload.into_effects().map(Result::unwrap)), kept);
     }
 }

@@ -183,6 +183,9 @@ impl<C> Sequencer<C> {
             let Call { caller, proof, deadline, .. } = call;
             answers.push(Answer { caller, answers: own, proof, deadline, awaited: 0 });
         }
+        if count > 1 {
+            payload.drop_overwritten();
+        }
         self.in_flight.push_back(Proposal { index, is_tick, answers });
         Ok(Some(payload))
     }
