@@ -1,13 +1,15 @@
 //! The rule for when a chunk counts as durable (P1).
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{Either, select};
 use keelhaul_model::cluster::Group;
 use keelhaul_model::{Error, ErrorKind};
 use keelhaul_mux::SmallUnordered;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::client::StorageClient;
 use crate::node::{Node, Timer, recent_latency};
@@ -54,10 +56,12 @@ impl StorageClient {
             });
         }
         let started = Instant::now();
-        let (mut synced, mut deadline) = (0, self.scope.context.step_deadline(REQUEST_TIMEOUT));
+        let mut synced = 0;
+        let mut timer = pin!(sleep_until(self.scope.context.step_deadline(REQUEST_TIMEOUT)));
         let mut failure: Option<Box<Error>> = None;
         while synced + waiting.len() >= rule.quorum
-            && let Ok(Some((node, result))) = timeout_at(deadline, calls.next()).await
+            && let Either::Left((Some((node, result)), _)) =
+                select(calls.next(), timer.as_mut()).await
         {
             waiting.retain(|other| other.id != node.id);
             if let Err(error) = result {
@@ -71,7 +75,7 @@ impl StorageClient {
             node.seals.was_timely();
             synced += 1;
             if synced == rule.quorum {
-                deadline = Instant::now() + margin(started.elapsed(), &node);
+                timer.set(sleep(margin(started.elapsed(), &node)));
             }
         }
         if synced < rule.quorum {

@@ -176,10 +176,17 @@ impl Topology {
 
     /// Picks the group for a small object: its home, unless that is unhealthy or busy.
     pub(crate) fn choose_group_for(&self, name: NameHash) -> Result<GroupId, Error> {
-        let (drawn, now) = (self.choose_group(true)?, Instant::now());
+        let now = Instant::now();
         let cost = |id: GroupId| Cost::of(self.nodes(&self.map.groups[id.index()].members), now);
-        let suits = |own: Cost| own.is_healthy() && own.load <= 2 * cost(drawn).load + HOME_SLACK;
-        Ok(self.home(name).filter(|home| suits(cost(*home))).unwrap_or(drawn))
+        match self.home(name).map(|home| (home, cost(home))).filter(|(_, own)| own.is_healthy()) {
+            // No other group could be idle enough to matter.
+            Some((home, own)) if own.load <= HOME_SLACK => Ok(home),
+            Some((home, own)) => {
+                let drawn = self.choose_group(true)?;
+                Ok(if own.load <= 2 * cost(drawn).load + HOME_SLACK { home } else { drawn })
+            }
+            None => self.choose_group(true),
+        }
     }
 
     /// Picks the group for a new coded chunk, if there is one with no member down. A chunk that

@@ -285,20 +285,22 @@ impl Database for RocksStore {
             options.set_snapshot(&snapshot);
             options
         };
-        // Two of a get's three keys are those of its range, which most of a batch shares.
-        let (for_keys, mut known) = (options(), HashMap::new());
-        let mut value = |key: &Bytes| match known.entry(key.clone()) {
-            Entry::Occupied(entry) => Ok(Value::clone(entry.get())),
-            Entry::Vacant(entry) => {
-                let bytes = self.get_with(tier, &for_keys, key)?;
-                Ok::<_, ReadError>(entry.insert(Value { bytes }).clone())
+        // A get's incidental keys are those of its range, which most of a batch shares.
+        let (for_keys, mut known) = (options(), HashMap::<&[u8], Value>::new());
+        let read = |key: &[u8]| self.get_with(tier, &for_keys, key).map(|bytes| Value { bytes });
+        let mut found = Vec::with_capacity(queries.len());
+        for query in queries {
+            let mut values = Vec::with_capacity(query.keys.len());
+            for (place, key) in query.keys.iter().enumerate() {
+                values.push(match query.is_incidental(place).then(|| known.entry(key)) {
+                    Some(Entry::Occupied(entry)) => entry.get().clone(),
+                    Some(Entry::Vacant(entry)) => entry.insert(read(key)?).clone(),
+                    None => read(key)?,
+                });
             }
-        };
-        let answer = |query: &Query| {
-            let values = query.keys.iter().map(&mut value).collect::<Result<_, _>>()?;
-            Ok(Found { values, ..query.rows(|span| self.scan(span, options()))? })
-        };
-        queries.iter().map(answer).collect()
+            found.push(Found { values, ..query.rows(|span| self.scan(span, options()))? });
+        }
+        Ok(found)
     }
 
     fn can_ingest(&self, file: &[u8]) -> Result<bool, DiskError> {

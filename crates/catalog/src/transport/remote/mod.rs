@@ -300,11 +300,11 @@ impl ShardClient for Shard {
         let Queues { reads, scans, .. } = self.queues(attempt.proof);
         let (batcher, keys) = (if query.span.is_some() { scans } else { reads }, query.keys.len());
         Box::pin(async move {
-            let call = batcher.call(query.clone(), attempt);
-            let found = self.timings.time(&self.timings.reads, call).await?;
-            if found.is_withheld && attempt.proof == Proof::Usual {
+            let call = batcher.call(query, attempt);
+            let (found, withheld) = self.timings.time(&self.timings.reads, call).await?;
+            if let Some(query) = withheld.filter(|_| attempt.proof == Proof::Usual) {
                 return self
-                    .read(query, AttemptContext { proof: Proof::Confirmed, ..attempt })
+                    .read(*query, AttemptContext { proof: Proof::Confirmed, ..attempt })
                     .await;
             }
             if found.is_put_off {

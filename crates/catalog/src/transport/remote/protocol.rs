@@ -299,10 +299,12 @@ impl Query {
 
     /// Its single keys that are not incidental.
     pub fn essential_keys(&self) -> impl Iterator<Item = &Bytes> {
-        (0..)
-            .zip(&self.keys)
-            .filter(|(place, _)| self.incidental.unbounded_shr(*place) & 1 == 0)
-            .map(|it| it.1)
+        self.keys.iter().enumerate().filter(|(place, _)| !self.is_incidental(*place)).map(|it| it.1)
+    }
+
+    /// Whether the key at this place is [incidental](Self::incidental).
+    pub fn is_incidental(&self, place: usize) -> bool {
+        self.incidental.unbounded_shr(place as u32) & 1 == 1
     }
 }
 

@@ -26,17 +26,32 @@ pub(super) struct Reader {
 
 impl Kind for Reader {
     type Input = Query;
-    type Output = Found;
+    /// A query whose answer is withheld comes back with it, to be asked again.
+    type Output = (Found, Option<Box<Query>>);
 
     async fn send(
         &self,
         route: Route,
         queries: Vec<Query>,
         mut request: Request,
-    ) -> Result<Vec<Found>, Fault> {
+    ) -> Result<Vec<Self::Output>, Fault> {
         request.operation = Some(Operation::Read(Read { queries, through_log: false }));
+        let found = self.find(route, &mut request).await?;
+        let Some(Operation::Read(Read { queries, .. })) = request.operation else {
+            unreachable!("it was made a read above");
+        };
+        let pair = |(found, query): (Found, Query)| {
+            let again = found.is_withheld.then(|| Box::new(query));
+            (found, again)
+        };
+        Ok(found.into_iter().zip(queries).map(pair).collect())
+    }
+}
+
+impl Reader {
+    async fn find(&self, route: Route, request: &mut Request) -> Result<Vec<Found>, Fault> {
         if !route.is_relay
-            && let Some(found) = self.with_witnesses(route.member, &request).await?
+            && let Some(found) = self.with_witnesses(route.member, request).await?
         {
             return Ok(found);
         }
@@ -45,11 +60,9 @@ impl Kind for Reader {
         if let Some(Operation::Read(read)) = &mut request.operation {
             read.through_log = true;
         }
-        Ok(self.members.send(route.member, &request).await?.found)
+        Ok(self.members.send(route.member, request).await?.found)
     }
-}
 
-impl Reader {
     /// `None` if too few members vouch for the leader in time.
     async fn with_witnesses(
         &self,
