@@ -176,11 +176,13 @@
 - [Small work first in the kernel](kernel-priorities.md). Servers ask for short turns on a core, and bulk threads interrupt nobody.
 - [A coded chunk's last stripe travels with its seals](last-stripe-with-the-seal.md). Half of a slow upload's requests to storage had no bytes.
 - [A slice that moves no bulk lasts for 300 us](light-slices.md). Longer slices still would save more CPU, by serving fewer requests.
+- [The commit of a slow upload could wait for company](lingering-commits.md). Nobody notices 40 ms after 18 s, and a shard would save an entry.
 - [A lone download starts with a wide window, and a copy reads ahead](lone-transfers.md). Both waited for round trips.
 - [A busy connection keeps its thread](one-busy-connection.md). The driver changed threads after each batch, and the connection waited for that.
 - [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.
 - [A gateway reads a popular chunk once, in memory that it only borrows](popular-chunks.md). A hit costs the servers under half as much as a miss.
 - [The thread that has synced writes the replies](replies-after-a-sync.md). It saves waking another thread.
+- [The rules still run twice, and a get still has a task](running-the-rules-twice.md). The second run of the rules is under 1% of a put.
 - [Slow uploads seal in rounds, and a fast one keeps eight stripes in flight](seals-in-rounds.md). Each slow upload paid for thirteen syncs of its own.
 - [A catalog member gives Raft one thread, clients a pool, and its log's syncs another](shard-threads.md). It had the highest peak, and keeps heartbeats away from the disk.
 - [Polling, gathered requests and a commit beside the bytes were not kept](small-path-that-lost.md). Three ways to shorten a small operation, and why none is in the product.

@@ -26,4 +26,15 @@ A bucket that refused a write within the last day before it was made costs two c
 No benchmark saw the second command, since the load generator sent no `amz-sdk-invocation-id`. It now does, so S3 figures from before and
 after can be compared only if the same generator made them.
 
+## The figures
+
+`lone-put` through a separate front, on six cores of a busy machine, with the data in memory. The two programs ran in turn under the same generator. The
+new one also had [longer slices](light-slices.md) and a thread for the notes, which are worth a few percent here.
+
+| | Two commands | One |
+|---|---|---|
+| Median, ms | 7.8, 7.6, 7.3 | 5.0, 5.1, 4.8 |
+| p99, ms | 15.6, 17.3, 15.6 | 13.6, 12.0, 11.3 |
+| The catalog's CPU for a put, with its idle work, ms | 5.7, 4.9, 4.8 | 3.5, 2.9, 2.9 |
+
 **Topic:** Clients and the S3 front. An SDK's put cost two commands of the catalog.

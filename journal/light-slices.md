@@ -37,7 +37,8 @@ same program differed by up to 6%. *Gathered* means that the sockets which one l
 
 The last rows would nearly meet our aim of 0.6 of the CPU. But they do it by turning the gateway into one thread: it serves under half as many requests, and
 each takes twice as long, while cores stand idle. That is no gain. Gathering alone costs a get a quarter of its rate, so it was dropped. Puts gain
-most of what they can by 300 us, and gets lose more of their rate beyond that.
+most of what they can by 300 us, and gets lose more of their rate beyond that. **The choice itself, 300 us without gathering, is not among these runs.**
+It lies between the second row and the third, so it may cost gets at full load up to a fifth of their rate.
 
 With 500 us and gathering, none of these changed `small-put` or `small-get` by more than the noise, or without as much loss of rate:
 
