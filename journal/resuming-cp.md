@@ -26,6 +26,9 @@ and a part makes a checkpoint only once a minute. The loss is bounded by that mi
 
 Parts wait only as long as a checkpoint, five minutes by default. Longer would let more commands resume, and keep the dead parts that were the complaint.
 
+A script that stopped a copy four times under a quota still fails, for a new reason. Its second copy has under 60% left to send, and so finishes. Its last one
+then replaces a whole object, for which a quota of 1.17 times the file has no room. `an_interrupted_upload_needs_no_more_quota_than_its_file` takes its place.
+
 ## Downloads
 
 The record is not synced, nor is the draft before it is recorded. After a power cut it may claim bytes that never reached the disk. So the next run reads those ranges, and joins their checksums with those of what it

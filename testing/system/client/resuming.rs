@@ -86,6 +86,29 @@ fn an_upload_goes_on_and_leaves_no_parts_and_is_made_again_once_it_has_finished(
 }
 
 #[test]
+fn an_interrupted_upload_needs_no_more_quota_than_its_file() {
+    let (shell, master) = interrupted_upload();
+    shell.ok("admin quota default --space=82MiB");
+    let counted = || {
+        let status = shell.command("admin status --json").output().unwrap().stdout;
+        let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+        status["usage"]["holdings"][0]["bytes"].as_u64().unwrap_or(0) as usize
+    };
+    wait_until("its parts count", || counted() >= 32 * MIB);
+    for _ in 0..3 {
+        let before = shell.cluster.metric("serve", "keelhaul_uploaded_bytes_total");
+        let copy = shell.spawn(&on_a_rationed_link(&shell, UP, 4 * MIB));
+        wait_until("it sends again", || {
+            shell.cluster.metric("serve", "keelhaul_uploaded_bytes_total") > before
+        });
+        stop(copy, Signal::TERM);
+    }
+    shell.ok(UP);
+    assert!(shell.bytes("cat kh://farm/master") == master);
+    wait_until("only the object counts", || counted() == SIZE);
+}
+
+#[test]
 fn an_upload_keeps_no_byte_that_its_file_has_since_changed() {
     let (shell, master) = interrupted_upload();
     let mut edited = master[..SIZE - MIB].to_vec();
