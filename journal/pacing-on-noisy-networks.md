@@ -39,9 +39,11 @@ With jitter, stalls and tunnels, the model of links showed the same. These are t
 - **TCP's round trip tells a busy peer from a queue.** A peer that only receives credit acknowledges it with its answer. So one that sends no times is now presumed to be noisy.
 - **Seals leave together.** The last cells of a coded chunk went with its seals wherever syncs were quick, and under the pacer they are. They then waited for longer on one link
   than on the next, and the keeper repaired 0.5 to 6 chunks a second.
-- **A narrow link is paced as soon as its queue is found.** At 50 Mbit/s, the credit that was already out kept the queue full for 10 s, while paced streams got a block every 200 ms. Uploads now give it back.
-- **A stripe whose credit we hold may always wait longer.** With 10 s for each, they kept the pool full. At 50 Mbit/s, 9 and 22 coded uploads timed out in 30 s, against 2 and 3 with no pacing
-  or no coding. That cause is reasoned, and not traced. A stripe now gets the time only while half of the pool is free.
+- **A narrow link is paced as soon as its queue is found.** At 50 Mbit/s, the credit that was already out kept the queue full for 10 s, while paced streams got a block every 200 ms.
+  Taking it back was tried, and removed. It also dropped the credit that was withheld, and with it the sender's request, which is made only once. The upload then waited for ever.
+  Its unit test checked only that the credit was asked back. A second try should leave the withheld credit and the window alone.
+- **A stripe whose credit we hold may always wait longer.** With 10 s for each, they can keep the pool full. At 50 Mbit/s, 9 and 22 coded uploads timed out in 30 s, against 2 and 3 with no pacing
+  or no coding. That was not traced, and may have been the lost request above. A stripe now gets the time only while half of the pool is free.
 
 ## What is left
 

@@ -197,7 +197,6 @@ impl State {
             Side::Server => shortage == Shortage::None,
         };
         let (streams, slack) = (self.streams.len(), self.liveness.slack());
-        let most = self.pace.as_ref().and_then(|it| it.pacer.most_unspent());
         for (&id, entry) in &mut self.streams {
             let moved_at = self.flow.received_within_turn(entry.served_at, streams);
             if is_patient && moved_at.is_some_and(|at| Flow::is_recent(at, slack, now))
@@ -207,9 +206,8 @@ impl State {
             }
             let pages = entry.receiver.as_ref().map_or(0, |it| it.occupancy().credit);
             debug_assert_eq!(self.wire.promised(id), pages.into(), "credit is memory (T-24)");
-            let has_too_much = most.is_some_and(|most| self.wire.unspent(id) > most.into());
             if let Some(receiver) = &mut entry.receiver
-                && (receiver.tick(shortage) || has_too_much && receiver.window.take_back())
+                && receiver.tick(shortage)
             {
                 receiver.forfeit(self.wire.drop_withheld(id));
                 self.wire.reclaim(id);

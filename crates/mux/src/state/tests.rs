@@ -4,8 +4,8 @@
 use std::task::Context;
 
 use futures::FutureExt;
-use keelhaul_wire::policy::{Direction, TICK};
-use keelhaul_wire::{Content, Decoder, Violation};
+use keelhaul_wire::policy::TICK;
+use keelhaul_wire::{Decoder, Violation};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
@@ -23,22 +23,16 @@ struct Pair {
     servers: Vec<ServerStream>,
     now: Instant,
     blocks_read: u32,
-    is_sound: bool,
 }
 
 impl Pair {
     fn new(seed: u64) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let budget = Budget::new(random.random_range(1..40) << 18);
-        Self::with(budget, random)
-    }
-
-    fn with(budget: Budget, random: StdRng) -> Self {
-        let (config, now) = (Config::default(), Instant::now());
+        let (budget, config) = (Budget::new(random.random_range(1..40) << 18), Config::default());
         let client = Shared::client(&budget, &config, Arc::new(Signals::new()));
         let ends = [client, Shared::server(&budget, "farm", &config, 2, None)];
-        let (decoders, clients, servers, blocks_read, is_sound) = Default::default();
-        Self { random, budget, ends, decoders, clients, servers, now, blocks_read, is_sound }
+        let (decoders, clients, servers, blocks_read) = Default::default();
+        Self { random, budget, ends, decoders, clients, servers, now: Instant::now(), blocks_read }
     }
 
     fn step(&mut self) -> Result<(), Loss> {
@@ -107,7 +101,6 @@ impl Pair {
             self.ends[from].with(|state| state.retire(id));
             let at = self.random.random_range(..encoded.len());
             match self.random.random_range(0..100) {
-                _ if self.is_sound => {}
                 0 => continue,
                 1 => bytes.extend(&encoded),
                 2 | 3 => encoded[at] ^= self.random.random_range(1..8),
@@ -145,37 +138,4 @@ fn p5_i_no_frame_trips_an_assertion_or_leaks_memory() {
         assert_eq!(usage.overhead + usage.granted + usage.held, 0, "seed {seed}");
     }
     assert!(violations > 1000 && blocks_read > 10_000, "{violations}, {blocks_read}");
-}
-
-#[test]
-fn t_71_credit_from_before_a_long_queue_is_taken_back() {
-    let is_taken_back_beside = |queue: f64| {
-        let mut pair = Pair::with(Budget::new(1 << 30), StdRng::seed_from_u64(0));
-        pair.is_sound = true;
-        let [client, server] = pair.ends.clone();
-        server.pace(&pair.budget);
-        [1, 0].into_iter().for_each(|from| pair.deliver(from).unwrap());
-        let mut open = Open::new("upload");
-        open.body.extend((0..80).map_while(|_| pair.block()));
-        let charge = pair.budget.try_charge(1).unwrap();
-        let id = client.with(|state| state.open(open, false, charge)).unwrap();
-        pair.deliver(0).unwrap();
-        server.with(|state| {
-            state.wire.release_all_credit();
-            while state.wire.poll_frame().is_some() {}
-            assert!(state.wire.unspent(id) > 48, "{}", state.wire.unspent(id));
-            let pace = state.pace.as_mut().unwrap();
-            for step in 0..10 {
-                let now = pace.now + f64::from(step) * 0.02;
-                pace.pacer.on_moved(Direction::In, 1, now);
-                let inward = if step == 0 { 0.0 } else { queue };
-                pace.pacer.on_transits([Some(0.0), Some(inward)], now);
-            }
-            assert!(pace.pacer.is_holding(Direction::In));
-            state.tick(pair.now);
-            std::iter::from_fn(|| state.wire.poll_frame())
-                .any(|frame| matches!(frame.content, Content::Reclaim))
-        })
-    };
-    assert!(is_taken_back_beside(0.1) && !is_taken_back_beside(0.01));
 }

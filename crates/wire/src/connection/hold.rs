@@ -164,11 +164,6 @@ impl<B> Connection<B> {
         flow.map_or(0, |it| it.asked_to.saturating_sub(it.window.granted) as u32)
     }
 
-    /// How much credit a stream's sender has been given, and has not spent.
-    pub fn unspent(&self, id: StreamId) -> u64 {
-        self.inflow(id).map_or(0, |it| it.window.available())
-    }
-
     /// Drops a stream's withheld credit, and returns how much that was.
     pub fn drop_withheld(&mut self, id: StreamId) -> u32 {
         let flow = self.streams.get_mut(&id).and_then(|stream| stream.inflow.as_mut());

@@ -237,20 +237,14 @@ impl WindowController {
         if pages.unread > 0 {
             self.unread_ticks = self.unread_ticks.saturating_add(1);
         }
-        self.renews
+        let is_idle = self.renews
             && !self.is_kept
-            && self.idle.tick(pages.credit) >= shortage.idle_ticks_allowed()
-            && self.take_back()
-    }
-
-    /// Begins anew, if its credit may be taken back, and returns whether it may.
-    pub fn take_back(&mut self) -> bool {
-        let may = self.renews && !self.is_kept;
-        if may {
+            && self.idle.tick(pages.credit) >= shortage.idle_ticks_allowed();
+        if is_idle {
             (self.size, self.idle, self.round) = Default::default();
             (self.unread_ticks, self.is_slow) = (0, false);
         }
-        may
+        is_idle
     }
 
     /// Once for each window's worth of blocks: doubles if the window alone was the limit, and

@@ -32,9 +32,6 @@ const PROBE_AFTER: f64 = 0.02;
 /// For how long a wait here explains that something is late.
 const LATELY: f64 = 0.5;
 
-/// Beside a queue this long, credit from before it was found is taken back. On a narrow link it may last many seconds.
-const LONG_QUEUE: f64 = 0.03;
-
 /// How often TCP's figures are worth reading again.
 const KERNEL_EVERY: f64 = 0.01;
 
@@ -87,13 +84,6 @@ impl Pacer {
     /// How much credit a stream may get beyond what its sender has asked for. Asking takes a round trip.
     pub fn credit_ahead(&self) -> u32 {
         self.window(Direction::In).filter(|it| f64::from(*it) > WIDE).unwrap_or(0)
-    }
-
-    /// While the way in has a long queue, the most credit that a stream should keep of what it was given before.
-    pub fn most_unspent(&self) -> Option<u32> {
-        let way = self.ways[Direction::In as usize].as_ref()?;
-        let is_long = way.delay? > LONG_QUEUE + self.gauge.base();
-        is_long.then_some(2 * way.lane.window as u32 + 16)
     }
 
     /// Says that bulk is waiting, and gives how many blocks may go, if there is a limit. With none, it is

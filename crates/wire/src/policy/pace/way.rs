@@ -56,7 +56,7 @@ pub(super) struct Way {
     pub(super) class: usize,
     pub(super) lane: Lane,
     /// The latest that has been measured. Until there is one, it only follows the crowd.
-    pub(super) delay: Option<f64>,
+    delay: Option<f64>,
     /// The same of both directions together, if the peer sends times.
     both: Option<f64>,
     usual: Usual,
