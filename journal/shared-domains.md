@@ -73,3 +73,9 @@ client which fills over a hundred stripes in turn is late with each, so the uplo
 upload wait for its slow ones, so that rule stays.
 
 The price is that an upload which declares its size and then stalls holds a stripe for 2 s.
+
+## Runs on a starved machine
+
+The first ten-minute run of `bench.disks zone` shared its cores with some 500 runnable threads, and its gateways waited for a core thirty times as long as they ran.
+Small p99 was 45 s before any fault. While the zone was down, 2,245 of 131,016 calls failed. None did in the other stages, no answer was wrong, and no chunk was lost.
+Such a run says nothing of speed.
