@@ -76,12 +76,15 @@ func TestAGatewayThatWasCutOffIsDialledAtOnceWhenNoConnectionIsLeft(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		var own atomic.Pointer[string]
 		var welcomes atomic.Int32
-		var isDead, isCut atomic.Bool
+		var isDead, isCut, isRedialled atomic.Bool
 		s := simulated(t, time.Second, func(gateway string, fromClient bool, f *frame.Frame) bool {
 			switch address := own.Load(); {
 			case address == nil:
 			case gateway == *address && isDead.Load():
 				return false
+			case isDead.Load() && !isRedialled.Load(): // the connection for the trials is lost too
+				isRedialled.Store(f.Type == frame.Hello)
+				return f.Type == frame.Hello
 			case gateway == *address && !fromClient && f.Type == frame.Close:
 				f.A, f.Bytes = uint64(keelhaul.ErrUnavailable), nil
 			case gateway == *address && f.Type == frame.Pong && !isCut.Swap(true):
