@@ -37,7 +37,7 @@ keeps a client from moving *to* a gateway, which saves it a trial that it would 
 [The benchmark](../docs/benchmarks/faults.md) has every fault. The five that had missed 250 ms were 289 to 360 in a debug build on an overloaded machine. In a release build
 with trials they were 110 to 157, at half the rate. We did not time a release build without trials, so that gain may be the machine's alone.
 
-In the simulator, every upload now ends within 1.2 s of its start, with a client of its own. That bound had been dropped when 4 of 40 histories missed it.
+The simulator again demands that every upload ends within 1.2 s of its start, each with a client of its own. That bound had been dropped when 4 of 40 histories missed it. Four have been run since, and met it.
 
 ## Wrong guesses
 
