@@ -5,7 +5,9 @@ A debug build goes to the next level, which it plays itself. Any other is only r
 """
 
 import argparse
+import itertools
 import json
+import math
 import os
 import subprocess
 import tempfile
@@ -44,9 +46,11 @@ def trial(program: Path, folder: Path, options: argparse.Namespace) -> None:
     longest = {step: 0.0 for _, step in steps}
     for small in (it for name, it in classes.items() if name.startswith("small")):
         for at, second in enumerate(small["seconds"]):
-            # A second in which one step follows another counts for the later.
-            step = [step for start, step in steps if start < at + 1][-1]
-            longest[step] = max([longest[step], *(us / 1000 for us, _ in second["latency_us"])])
+            worst = max((us / 1000 for us, _ in second["latency_us"]), default=0.0)
+            # A second counts for each step that has a part in it.
+            for (start, step), (end, _) in itertools.pairwise([*steps, (math.inf, "")]):
+                if start < at + 1 and end > at:
+                    longest[step] = max(longest[step], worst)
     calls, failed = (sum(it[field] for it in classes.values()) for field in ["ops", "errors"])
     waits = ", ".join(f"{step} {ms:.0f}" for step, ms in longest.items())
     print(

@@ -855,7 +855,7 @@
 - [What the archive and the mended bugs cost](runs/cost-of-the-archive.md).
 - [Failover, the mirror, undo and links: the last runs, and the earlier ones](runs/failover-mirror-undo-and-links.md).
 - [Benchmarks of the first version, beside Ceph and SeaweedFS](runs/first-version.md).
-- [The clients of `ef32bf44` and `195dfb0a` against a later server](runs/older-clients.md).
+- [The clients of earlier releases against later servers](runs/older-clients.md).
 - [Benchmarks of overload](runs/overload.md).
 - [The runs behind the published figures](runs/published-figures.md).
 - [The farm on hundreds of machines](runs/scale.md).

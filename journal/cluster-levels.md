@@ -15,7 +15,7 @@ Every upgrade so far stopped all nodes, folders were converted as they were open
 
 | Question | Options | Choice |
 |---|---|---|
-| How the level rises | One change of the map, after a look at every node. Or two, with a fence between. | Two. A node can go back between the look and the change. The simulator's operator does that, and its mutant `level-rises-with-the-floor` is the one-step design. |
+| How the level rises | One change of the map, after a look at every node. Or two, with a fence between. | Two. A node can go back between the look and the change. The simulator's operator does that. The mutant `level-rises-with-the-floor` is the one-step design, and has not been run yet. |
 | How to part from an old node | Close each connection of the old level when the level rises. Or refuse only new connections, and wait until every node is known to be new. | The second. Two new programs agree on the new level in their hello from the start, so finishing drops no connection. |
 | Where a process keeps the level | In `Node`, and passed to all that encodes. Or one value for the process. | One value. Records are encoded in over twenty places, most of which have no node, and the dialer of a catalog client has none either. The price is a hook, in debug builds, that gives each simulated process its own. |
 | How a member learns, since it reads no map | A job of the keeper's. Or from each request. | Each request, for about six bytes. A command of the new level then never reaches a leader that has not heard of it. |
@@ -29,6 +29,11 @@ Every upgrade so far stopped all nodes, folders were converted as they were open
 - **The recount compared index entries byte for byte,** format and all, so after an upgrade it called every older entry missing. The simulator's first history with an upgrade showed it.
   Compare-and-swap had been mended for that long ago, and the recount had not.
 - **An old gateway did not say that it was too old.** It shares level 7 with the others, so its hello succeeds, and it took their refusal for an ordinary one. Only nodes with a folder said it.
+
+## Waits
+
+[Failover](../docs/benchmarks/failover.md#a-rolling-upgrade) has nine trials, of which one waited over 250 ms: 256, beside 91 before it began. That wait was not traced.
+Three earlier trials of a debug build shared their cores with compilers. Their longest waits were 202, 2,982 and 2,056 ms, beside 72, 125 and 1,753 before the upgrade began. No call failed in those either.
 
 ## Kubernetes
 
