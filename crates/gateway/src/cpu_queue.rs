@@ -48,6 +48,9 @@ const ALONE_AFTER: Duration = Duration::from_secs(1);
 const LEAST_RATE: f64 = 9.0;
 const MOST_RATE: f64 = 1000.0;
 
+/// For a request that gives no time of its own, as a watch does not. It is half of a client's usual timeout.
+const LONGEST_WAIT: Duration = Duration::from_secs(15);
+
 /// The *window* shrinks while small requests usually take longer than this, and ticks miss the shorter target.
 /// Either alone is no sign of a crowd: disks and links can be slow, and bulk keeps a gateway busy.
 const SLOW: Duration = Duration::from_millis(20);
@@ -128,7 +131,7 @@ impl CpuQueue {
         if !self.try_spend(request, step) {
             // Nothing has begun, and the wait holds up no other client. A refusal costs the cores a good part
             // of a request, and only brings a retry, so a client that can wait is held back by its slots.
-            let longest = request.halfway().map(|it| it - Instant::now());
+            let longest = request.halfway().map_or(LONGEST_WAIT, |it| it - Instant::now());
             if self.queue.has_waited(&placed(request, step).0, longest) {
                 return Err(overloaded("the gateway"));
             }
@@ -372,15 +375,15 @@ mod tests {
     async fn p6_d_o_76_a_client_is_refused_once_it_has_waited_for_half_of_its_time() {
         let (cpu, second) = (CpuQueue::new(), Duration::from_secs(1));
         let admit = async |seconds| {
-            let deadline = Some(Instant::now() + seconds * second);
+            let deadline = (seconds > 0).then(|| Instant::now() + seconds * second);
             let request = RequestContext { deadline, ..request("greedy") };
             cpu.admit(&request, Step::Lookup, pending).await.err().map(|it| it.kind)
         };
         let mut first = Box::pin(admit(30));
         assert!(timeout(10 * second, &mut first).await.is_err());
         assert_eq!(
-            [30, 20].map(|it| admit(it).now_or_never()),
-            [None, Some(Some(ErrorKind::Busy))]
+            [0, 30, 20].map(|it| admit(it).now_or_never()),
+            [None, None, Some(Some(ErrorKind::Busy))]
         );
     }
 

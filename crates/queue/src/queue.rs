@@ -123,14 +123,14 @@ impl FairQueue {
     /// Whether a new request should be refused (P6.d): its own client has a standing queue here, or
     /// has already waited for longer than the request has left. Other clients' queues do not count.
     pub fn is_overloaded(&self, request: &RequestContext) -> bool {
-        self.has_waited(request, request.time_left().map(|left| left.min(MAX_AGE)))
+        self.has_waited(request, request.time_left().map_or(MAX_AGE, |left| left.min(MAX_AGE)))
     }
 
-    /// Whether the request's client has waited here for `longest`, or by default until its queue stands.
-    pub fn has_waited(&self, request: &RequestContext, longest: Option<Duration>) -> bool {
+    /// Whether the request's client has waited here for `longest`.
+    pub fn has_waited(&self, request: &RequestContext, longest: Duration) -> bool {
         let mut pool = self.lock(self.pool_of(request));
         let oldest = pool.backlog.oldest(request.tenant, request.client);
-        oldest.is_some_and(|it| it.since.elapsed() >= longest.unwrap_or(MAX_AGE))
+        oldest.is_some_and(|it| it.since.elapsed() >= longest)
     }
 
     /// For a resource whose permits are [spent](Permit::spend): gives each priority room for so many
