@@ -15,6 +15,15 @@ INSTALL = "Install the new configs"
 NO_LOSS = "No confirmed write is known to be lost"
 NEW_KEY = "The token key will be replaced"
 RECOVERED_WITHIN_S = 150
+# These also try the way of a large catalog. The others need the salvage as a file, or put members to sleep.
+MAY_KEEP_STORES = (
+    "destroy-the-catalog",
+    "recover-interrupted-at-each-step",
+    "recover-repeated-after-its-load",
+    "recover-before-and-after-an-upgrade",
+    "override-that-loses-a-move",
+    "disks-of-the-last-generation",
+)
 
 
 @dataclass
@@ -43,6 +52,8 @@ class Recovery:
     def __init__(self, nemesis: Any, *options: object, asleep: Sequence[Any] = ()) -> None:
         self.nemesis, self.farm, self.options, self.asleep = nemesis, nemesis.farm, options, asleep
         self.installed = generation_of(self.farm.all("keeper")[0])
+        if "--backup" not in options and nemesis.kind in MAY_KEEP_STORES:
+            self.options += (f"--salvage={nemesis.random.choice(['file', 'stores', 'stores'])}",)
         self.said: list[str] = []
 
     def install(self) -> None:
@@ -89,6 +100,8 @@ class Recovery:
                         self.install()
             for timer in timers:
                 timer.cancel()
+        if "--salvage=stores" in self.options and not stop_at:
+            self.nemesis.claim([522], not process.returncode, "the members' stores are not loaded")
         return Outcome(process.returncode == 0, "".join(self.said))
 
 
