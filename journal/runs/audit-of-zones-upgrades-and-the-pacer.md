@@ -3,11 +3,26 @@
 No read was stale or corrupt, and no saved object was lost, in any run that is listed here. What broke was time: **the pacer slowed a client that was short of CPU, and uploads timed out on
 narrow, full links.** An interrupted `cp` also sent everything again.
 
-All ran on one machine of 32 cores, at a load of 60 to 670, with the Python client of `6e69178b` unless another is named. So a time is evidence only beside its control.
+All ran on one machine of 32 cores, at a load of 60 to 800, with the Python client of `6e69178b` unless another is named. So a time is evidence only beside its control.
 
 ## The last run
 
-To come.
+It was on a debug build of `04ad77d9`, with that commit's Python and Go clients, at a load of up to 800. It dealt only chosen faults. 317 promises held, 5 were broken, and 193 were not checked.
+
+| Layout | Seed | Faults | Attempts | Broken |
+|---|---|---|---|---|
+| `copies`, with grey faults and an upgrade | 571502 | 11 | 72,294 | 172, 174 |
+| `zones`, with full links, moving ranges, and a zone that was down and one that was emptied | 571786 | 11 | 88,186 | 189 |
+| `copies`, with hedges, stories, a crowded front and two recoveries from the members' stores | 571502 | 6 | 58,124 | None |
+| `zones`, with bulk that fills the links | 571917 | 1 | | 141, 518 |
+
+| Broken | How |
+|---|---|
+| 141, 518 | 12 and 32 coded uploads timed out, while small gets took 26 ms. **It is open.** |
+| 172, 174 | One flush took over 12 s. The rig's own writer had twice chosen the gateway that was cut off from storage. |
+| 189 | A mirror was ended by SIGHUP, as in the run below. |
+
+Promise 504 was not run again, and nothing has changed for it. One later commit changed the gateway's queue for its cores, and has not been through the rig.
 
 ## Every kind of fault under load
 
@@ -30,7 +45,7 @@ Together, 350 promises held, 12 were broken, and 152 were not checked.
 | 158 | Once, `undo -r` refused to guess while a member's clock was 30 s wrong. That is X33. |
 | 7, 11, 69, 74, 75 | Once, 118 of 127 streams had begun after 10 s. Once, gets beside them took 546 ms, and 249 ms on another connection. The rig's client is short of CPU and sends no times, so the pacer is the likely cause. |
 | 172, 174 | One flush took over 12 s, beside a lost leader and at a load of over 500. Heads took 5 s just then. It is not traced. |
-| 189 | One mirror was ended by SIGHUP, which neither the product nor the rig sends. It is not traced. |
+| 189 | One mirror was ended by SIGHUP, which neither the product nor the rig sends. Probably it was paused as the shell that had started the rig ended, but that is not proven. |
 
 ## The pacer
 
@@ -43,6 +58,7 @@ Together, 350 promises held, 12 were broken, and 152 were not checked.
 | A download by the same build | 2.3 and 1.1 | 4.2 and 2.2 |
 
 The lead came from the rig's own stalled streams, which took 29 and 41 s to get going where 3.5 s was usual. `313f56f4` then let an upload's window grow again, and allowed for such peers.
+On `04ad77d9`, the old client's upload took 2.3 and 3.4 s, against 3.7 and 2.3 unpaced. Its download still took 2.3 and 2.7 s, against 1.0 and 1.1, which breaks promise 519 and is a stated limit.
 
 **Full links.** Three gateways had 50 Mbit/s each, with a queue of 100 ms. 36 uploads and 36 downloads of 4 MB never rested, and had a timeout of 10 s. Each cell has two phases of 30 s, the second with nodes that stutter.
 
@@ -52,8 +68,9 @@ The lead came from the rig's own stalled streams, which took 29 and 41 s to get 
 | `05d994d3` | `copies` | Not kept | 2 and 3 |
 | `05d994d3`, with gateways unpaced | `zones` | 524 and 500 | 3 and 2 |
 | `05d994d3` | `zones` | 51 and 79 | 9 and 22 |
+| `04ad77d9`, debug | `zones` | 26 and 26 | 12 and 32 |
 
-So some time out with no pacer too, and it made that worse only for coded uploads. `23233524` is meant for those.
+So some time out with no pacer too, and it made that worse only for coded uploads. Two mends, `23233524` and `662d4b38`, did not help those. The last row has no unpaced control.
 
 ## Features that had had no tester
 
