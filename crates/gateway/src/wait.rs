@@ -59,7 +59,10 @@ pub(crate) async fn watch(call: Call<'_>, admission: Admission, watch: Watch) ->
     let bucket = call.session.bucket(Verb::List, &bucket, &prefix)?;
     let until = end_of_wait(call, wait_ms)?;
     let memory = &call.gateway.memory.lists;
-    call.admit_to(memory)?;
+    // One that has come to wait can as well do so in this queue. Thousands come at once when a gateway is lost.
+    if wait_ms == 0 {
+        call.admit_to(memory)?;
+    }
     let mut reader = {
         let _working_memory = call.take(memory, FeedReader::READ_BYTES).await?;
         Box::pin(call.catalog().feeds().open(bucket, prefix, from.as_ref())).await?
