@@ -78,4 +78,16 @@ The price is that an upload which declares its size and then stalls holds a stri
 
 The first ten-minute run of `bench.disks zone` shared its cores with some 500 runnable threads, and its gateways waited for a core thirty times as long as they ran.
 Small p99 was 45 s before any fault. While the zone was down, 2,245 of 131,016 calls failed. None did in the other stages, no answer was wrong, and no chunk was lost.
-Such a run says nothing of speed.
+Such a run says nothing of speed. In three shorter ones, with the zone down for under a minute, no call failed, but calm p99s of 10 ms to 3 s hid any effect of the faults.
+Whether small p99 stays within twice its usual value is not known.
+
+`bench.disks decode` ran on as busy a machine. Its three pairs, with all zones and then without one:
+
+| | CPU s/GB in the gateway | In storage nodes | Bytes read for each one downloaded |
+|---|---|---|---|
+| All zones | 2.9, 2.8, 3.2 | 3.5, 3.7, 3.8 | 1.09, 1.00, 1.02 |
+| One is down | 4.1, 7.8, 4.7 | 4.6, 9.5, 5.1 | 2.32, 3.63, 2.67 |
+
+Arithmetic gives 2.33 bytes. The rest is likely hedged reads.
+
+Sixteen seeds of `--in-zones` passed. Its four mutants have not been run, and [a test of fixed seeds](patches/zones-simulator-seeds.patch) is not in the suite yet.

@@ -7,6 +7,7 @@ mod losses;
 mod raw;
 mod tenants;
 mod upkeep;
+mod zones;
 
 use keelhaul_client::{GetOptions, PutOptions};
 use keelhaul_lab::harness::{BUCKET, Harness};

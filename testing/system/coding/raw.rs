@@ -61,13 +61,23 @@ impl Raw {
 
     /// Begins an upload of unknown size.
     pub(crate) async fn put(&self, name: &str) -> Upload {
+        self.put_of_size(name, None).await
+    }
+
+    pub(crate) async fn put_of_size(&self, name: &str, size: Option<u64>) -> Upload {
         let key = Some(IdempotencyKey {
             id: rand::random::<[u8; 16]>().into(),
             issued_ms: 0,
             ..Default::default()
         });
-        let put =
-            Put { bucket: BUCKET.into(), name: name.into(), key, salt: SALT, ..Put::default() };
+        let put = Put {
+            bucket: BUCKET.into(),
+            name: name.into(),
+            key,
+            size,
+            salt: SALT,
+            ..Put::default()
+        };
         self.open_put(put).await
     }
 

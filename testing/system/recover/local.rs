@@ -120,6 +120,28 @@ async fn coded_groups_and_nodes_that_an_old_root_never_knew_are_found() {
     assert!((4..=12).contains(&count(&mut farm, 0..16, 3 * MIB).await), "shard 1 has about half");
 }
 
+/// Both schemes have nine pieces. The root has the only record of the groups, and no shard is left to name them.
+#[tokio::test(flavor = "multi_thread")]
+async fn groups_of_5_plus_4_that_no_record_names_are_not_taken_for_6_plus_3() {
+    let cluster = Cluster::builder().gateways(1).storage(12).zones(3).catalog_shards(1);
+    let mut farm = Farm::on(cluster.set("keeper.share_domains=false").start(), |_| {}).await;
+    let put_back = snapshot(&farm.cluster, 0);
+    farm.admin(&["share-domains", "--yes"]);
+    farm.cluster.wait_status("uploads are coded", |status| status["scheme"] == "5+4");
+    while farm.cluster.admin_status()["coded_bytes"] == 0 {
+        save(&farm, 0..4, 3 * MIB).await;
+    }
+    put_back(&farm.cluster);
+    lose_archive(&farm.cluster);
+
+    farm.cluster.recover(&[]);
+    let status = farm.cluster.wait_status("all is in place", |it| it["healthy"] == true);
+    assert!(status["pieces_share_domains"] == true && status["coded_bytes"] != 0, "{status:#}");
+    farm.cluster.wait_status("uploads are coded again", |status| status["scheme"] == "5+4");
+    assert_eq!(farm.cluster.admin_status()["warnings"][0], serde_json::Value::Null);
+    assert_eq!(count(&mut farm, 0..4, 3 * MIB).await, 0);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_single_process_server_is_recovered_too() {
     let mut farm = Farm::single().await;
