@@ -23,6 +23,16 @@ It had six cores, two keepers with two threads each, and one gateway.
 A sixth was reasoned, since the stand-ins share their copies of the map. After a power cut the root would have built 10,000 answers of 6 MB at once, and held each until it was sent. It now
 gives storage nodes turns. It refuses with an answer and not a failure, because a failure has the caller probe every member. To queue the requests would do that too, from 100 ms on.
 
+## The second run
+
+With 9,600 disks, so that files would suffice, the leader kept its lead while it made the groups. Reports blamed the gateway only as the disks joined, and once in the repair. The dead machine made five changes of the map.
+
+**But the lead still changed four times during the repair,** though each keeper now had five threads. So the guess about threads was wrong, or six shared cores were too few. The cause has not been found.
+A small get's p99 was 48 ms, where the first run had 5. The builds differ in much else, so that is untraced too. The run's time ended during the power cut. After the first run's, the cluster served in 2 s and was healthy in 100.
+
+`bench/fill/grow.py` has not passed. Twice, 192 members had too little CPU to serve. The first of those runs was judged: 21,284 of 33,942 calls were answered, none wrongly, and no version was missing. In another,
+a fault stopped the growth before it began. `bench/fill/keepers.py`, `--from-archive` and the readers of `growth.py map` have not been run to their end.
+
 ## What it leaves
 
 - Every storage node holds the whole map. It must know the epoch of every group, to refuse a stale seal for one that it has left, and the address of every node. That would be about a fifth.
