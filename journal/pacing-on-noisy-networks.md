@@ -35,7 +35,7 @@ With jitter, stalls and tunnels, the model of links showed the same. These are t
 - **A queue that is long enough is steady.** Only in the model. With both directions full, the two queues swing against each other by their whole length. On tunnels,
   delay varied by about its mean at every level from 1 to 100 ms. So dips can start the growth, and only something else can end it.
 - **The model asked for turns as the driver does.** It did not. A stream that has a whole window of credit asks for no more, so that window never counted as the limit,
-  and could only shrink. An older `cp` on a busy machine then stayed at one block, and took over 25 s for what takes 3. Six tests failed once the model did the same.
+  and could only shrink. An older `cp` on a busy machine then stayed at one block, and took over 25 s for what takes 3. It now takes 2.0 to 2.8 s, against 1.7 to 1.8 unpaced. Six tests failed once the model did the same.
 - **TCP's round trip tells a busy peer from a queue.** A peer that only receives credit acknowledges it with its answer. So one that sends no times is now presumed to be noisy.
 - **Seals leave together.** The last cells of a coded chunk went with its seals wherever syncs were quick, and under the pacer they are. They then waited for longer on one link
   than on the next, and the keeper repaired 0.5 to 6 chunks a second.
@@ -43,11 +43,15 @@ With jitter, stalls and tunnels, the model of links showed the same. These are t
   Taking it back was tried, and removed. It also dropped the credit that was withheld, and with it the sender's request, which is made only once. The upload then waited for ever.
   Its unit test checked only that the credit was asked back. A second try should leave the withheld credit and the window alone.
 - **A stripe whose credit we hold may always wait longer.** With 10 s for each, they can keep the pool full. At 50 Mbit/s, 9 and 22 coded uploads timed out in 30 s, against 2 and 3 with no pacing
-  or no coding. That was not traced, and may have been the lost request above. A stripe now gets the time only while half of the pool is free.
+  or no coding. A stripe now gets the time only while half of the pool is free. That did not mend it, and nor did the end of taking credit back.
 
 ## What is left
 
 - The allowance for software on the path is fitted to one kind of network. A clean link with a round trip of 1.5 ms gets a queue of 5 ms that it does not need.
 - Flat out, small operations gain nothing on those machines: 90% of the bulk takes a queue nearly as long as TCP's.
-- Uploads can still time out where so many share a narrow link that their appends wait for longer than the client does. They do so without the pacer too.
+- **Coded uploads still time out more with the pacer, on a very narrow link.** With 72 transfers on gateways of 50 Mbit/s, 21 and 25 did in 30 s at a timeout of 10 s, against 2 and 3 unpaced.
+  At the default of 30 s one did. Uploads had 18 to 24% of the link, against 28%. The wait for a stripe's memory has no bound, and is the first suspect.
+- **The reserve costs latency on busy cores.** With its growth at zero, `gateway:flat` had a p99 of 14 to 37 ms and 90 to 95% of the link. [With it](../docs/benchmarks/congested.md), on busier cores, it had 172 to 385.
+  No pair ran on quiet cores, and the scene of 2,400 connections is the first to run again.
+- The mend of the needless repair, the cost on a wide link, and the table with older clients were not measured.
 - A node's disk is not paced. The clients' pacing of resumed transfers and the choice of CUBIC were not tried without, and stay.
