@@ -53,5 +53,6 @@ With jitter, stalls and tunnels, the model of links showed the same. These are t
   At the default of 30 s one did. Uploads had 18 to 24% of the link, against 28%. The wait for a stripe's memory has no bound, and is the first suspect.
 - **The reserve costs latency on busy cores.** With its growth at zero, `gateway:flat` had a p99 of 14 to 37 ms and 90 to 95% of the link. [With it](../docs/benchmarks/congested.md), on busier cores, it had 172 to 385.
   No pair ran on quiet cores, and the scene of 2,400 connections is the first to run again.
-- The mend of the needless repair, the cost on a wide link, and the table with older clients were not measured.
+- **Needless repair is not mended.** With those cells sent ahead of the seals, five scenes of ten still repaired 2 to 4 chunks a second, on overloaded cores.
+- The cost on a wide link, and the table with older clients, were not measured.
 - A node's disk is not paced. The clients' pacing of resumed transfers and the choice of CUBIC were not tried without, and stay.
