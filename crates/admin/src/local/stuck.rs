@@ -42,7 +42,7 @@ impl Cluster {
         }
         let since = waits_since.take().unwrap_or_else(Instant::now);
         let Some(problem) = find("shard 0 waits for the notes") else { return Ok(()) };
-        let is_named = |name: &String| problem.split([' ', ',']).any(|word| word == name);
+        let is_named = |name: &String| mentions(problem, name);
         let named = Vec::from_iter(self.units.iter().filter(|it| is_named(&it.name)));
         if named.iter().any(|it| it.is_opening()) || self.removed().iter().any(is_named) {
             return Ok(());
@@ -53,4 +53,16 @@ impl Cluster {
         }
         Ok(())
     }
+}
+
+/// Whether `name` is a word of `text`, at the end of a sentence too.
+fn mentions(text: &str, name: &str) -> bool {
+    text.split([' ', ',']).any(|word| word == name || word.strip_suffix('.') == Some(name))
+}
+
+#[test]
+fn the_last_node_that_a_shard_waits_for_is_named_too() {
+    let problem = "shard 0 waits for the notes of storage nodes storage-10, storage-2. It serves";
+    let named = ["storage-1", "storage-10", "storage-2"].map(|it| mentions(problem, it));
+    assert_eq!(named, [false, true, true]);
 }
