@@ -27,6 +27,8 @@ fn the_reference_configs_name_every_field_and_its_true_default() {
     check_reference::<keelhaul_keeper::Config>("keeper");
     check_reference::<keelhaul_shard::Config>("catalog");
     check_reference::<keelhaul_s3::ConfigFile>("s3");
+    let most = keelhaul_s3::Config::MAX_CLIENTS;
+    assert!(reference("s3").contains(&format!("\n#max_clients = {most}\n")));
     check_reference::<keelhaul_mirror::ConfigFile>("mirror");
     check_reference::<keelhaul_client::Config>("client");
 }
@@ -40,6 +42,7 @@ fn check_reference<C: DeserializeOwned + Debug>(role: &str) {
     let is_fixed = |line: &str| {
         ![
             "#memory",
+            "#max_clients",
             "#sweep_memory",
             "#cache",
             "#threads",
