@@ -15,7 +15,7 @@ fn pieces_and_row_sums_are_those_of_isa_l() {
     let salt = u64::from_str_radix(vectors["salt"].as_str().unwrap(), 16).unwrap();
     let origin = vectors["origin"].as_u64().unwrap();
     let chunks = vectors["chunks"].as_array().unwrap();
-    assert_eq!(chunks.len(), 14);
+    assert_eq!(chunks.len(), 21);
     for vector in chunks {
         let schemes = [Scheme::Rs4Plus2, Scheme::Rs6Plus3, Scheme::Rs5Plus4];
         let scheme = schemes.into_iter().find(|it| vector["scheme"] == it.to_string()).unwrap();
