@@ -872,6 +872,7 @@
 - [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
 - [The first trial of the archive by someone who did not write it](runs/first-trial-of-the-archive.md). An archive that nobody checks must distrust every disk that may be old.
 - [The fourth fixes of 195dfb0a: what they cost, and what is not yet shown](runs/fourth-fixes-of-195dfb0a.md).
+- [Full links, timed on busy cores](runs/full-links-on-busy-cores.md).
 - [The mutants of the proof, on `82ad3e2c` and after the leap](runs/mutants-of-the-proof.md).
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of the tests that changed after `5bd4df9f`](runs/second-reading-after-5bd4df9f.md). Which changed tests asked for less, and what was restored.
