@@ -69,6 +69,13 @@ func (p *pool) dialDetour(own *gateway) {
 	if len(others) > 0 && !p.spares.dialling[detouring] {
 		p.spares.dialling[detouring] = true
 		go p.keepSpare(detouring, others[rand.N(len(others))])
+	} else if len(others) > 0 {
+		// An earlier detour that leads to own is no way round it, and keeps another from being dialled.
+		for _, c := range p.open {
+			if c.spareFor == detouring && c.gateway == own && c.State().Usable {
+				c.Retire()
+			}
+		}
 	}
 }
 
