@@ -80,11 +80,17 @@ func TestAGatewayThatStaysSlowIsLeftThoughItsConnectionIsIdle(t *testing.T) {
 	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, relay) })
 }
 
+// isProbe holds for a ping's answer, and for a trial. A gateway that delays only the first passes any trial that
+// falls between two pings, and is rightly kept (O-81).
+func isProbe(fromClient bool, f *frame.Frame) bool {
+	return (!fromClient && f.Type == frame.Pong) || requestIn(f).GetTrial() != nil
+}
+
 func TestAGatewayThatWasSlowWhenItWasDialledIsLeftToo(t *testing.T) {
 	var relay string
 	s := newStore(t, func(c *keelhaul.Config) {
 		relay = cluster.Relay(t, c.Gateways[1], func(fromClient bool, f *frame.Frame) bool {
-			if !fromClient && f.Type == frame.Pong {
+			if isProbe(fromClient, f) {
 				time.Sleep(300 * time.Millisecond)
 			}
 			return true

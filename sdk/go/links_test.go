@@ -141,14 +141,14 @@ func TestT41AStuckDownloadEndsOnTimeBesideNeighboursThatLeaveTheLinkIdle(t *test
 	})
 }
 
-// slowFromTheStart has one connection, and the first gateway that it dials is slow to answer pings.
+// slowFromTheStart has one connection, and the first gateway that it dials is slow to answer pings and trials.
 func slowFromTheStart(t *testing.T) (s store, hasLeft func(addresses []string) bool, hasCompared *atomic.Bool) {
 	var slow atomic.Pointer[string]
 	hasCompared = new(atomic.Bool)
 	s = simulated(t, 30*time.Second, func(address string, fromClient bool, f *frame.Frame) bool {
 		if slow.CompareAndSwap(nil, &address); *slow.Load() != address {
 			hasCompared.Store(true)
-		} else if f.Type == frame.Pong && !fromClient {
+		} else if isProbe(fromClient, f) {
 			time.Sleep(300 * time.Millisecond)
 		}
 		if !fromClient {

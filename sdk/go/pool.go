@@ -95,6 +95,7 @@ type pool struct {
 	mu         sync.Mutex
 	gateways   []*gateway
 	open       []*connection // retired ones too, until their streams end
+	detour     detourSearch
 	returnAt   time.Time     // the next dial of a gateway that lacks its share of our connections (P6.c)
 	earlyUntil time.Time     // the other connections are expected to follow the first by then
 	unassigned bool          // no gateway has said yet where our connections belong
@@ -361,7 +362,7 @@ func (p *pool) dialFailure() (cause error, permanent bool) {
 var errNoAnswer = errors.New("no answer")
 
 func (p *pool) dial(g *gateway, hello []byte) {
-	conn, welcome, err := p.connect(g.address, hello)
+	conn, welcome, err := p.connect(g.address, hello, dialTimeout)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	close(p.dialled)
@@ -421,8 +422,8 @@ func (p *pool) dial(g *gateway, hello []byte) {
 	}
 }
 
-func (p *pool) connect(address string, hello []byte) (*mux.Conn, *pb.Welcome, error) {
-	ctx, cancel := context.WithTimeout(p.life, dialTimeout)
+func (p *pool) connect(address string, hello []byte, timeout time.Duration) (*mux.Conn, *pb.Welcome, error) {
+	ctx, cancel := context.WithTimeout(p.life, timeout)
 	defer cancel()
 	var conn *mux.Conn
 	var payload []byte
@@ -446,7 +447,7 @@ func (p *pool) connect(address string, hello []byte) (*mux.Conn, *pb.Welcome, er
 
 // visit makes a connection that is not to join the pool.
 func (p *pool) visit(g *gateway) (*mux.Conn, *pb.Welcome, error) {
-	return p.connect(g.address, encode(&pb.Hello{Token: p.config.latestToken(), Label: p.config.Label}))
+	return p.connect(g.address, encode(&pb.Hello{Token: p.config.latestToken(), Label: p.config.Label}), dialTimeout)
 }
 
 // supervise retires a connection when it is old, and closes it with the client.

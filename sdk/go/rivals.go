@@ -2,7 +2,6 @@ package keelhaul
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -61,22 +60,6 @@ func (p *pool) forRival(tried []*gateway, small bool) (*connection, hedge.Elsewh
 	}
 	best := slices.MinFunc(others, func(a, b *connection) int { return cmp.Compare(cost(a), cost(b)) })
 	return best, hedge.Elsewhere{RoundTrip: best.State().BestRoundTrip, Waiting: best.load.Waiting(now)}
-}
-
-// dialDetour makes one more connection, to any gateway but own, unless it has done so lately.
-func (p *pool) dialDetour(own *gateway) {
-	others := slices.DeleteFunc(slices.Clone(p.gateways), func(g *gateway) bool { return g == own || time.Now().Before(g.notBefore) })
-	if len(others) > 0 && !p.spares.dialling[detouring] {
-		p.spares.dialling[detouring] = true
-		go p.keepSpare(detouring, others[rand.N(len(others))])
-	} else if len(others) > 0 {
-		// An earlier detour that leads to own is no way round it, and keeps another from being dialled.
-		for _, c := range p.open {
-			if c.spareFor == detouring && c.gateway == own && c.State().Usable {
-				c.Retire()
-			}
-		}
-	}
 }
 
 // roomBeyond returns a connection to another gateway that has a slot for a small stream, if there is one.

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -56,11 +57,11 @@ func newHalfWorking(t *testing.T) *halfWorking {
 
 func encodeKey(key *pb.IdempotencyKey) []byte { return must(proto.Marshal(key)) }
 
-func (h *halfWorking) within(limit time.Duration, call func()) {
-	h.t.Helper()
+func (s store) within(limit time.Duration, call func()) {
+	s.t.Helper()
 	began := time.Now()
 	if call(); time.Since(began) > limit {
-		h.t.Errorf("it took %v", time.Since(began))
+		s.t.Errorf("it took %v", time.Since(began))
 	}
 }
 
@@ -160,4 +161,80 @@ func TestO81AnUploadStaysOnAGatewayThatPassesItsTrials(t *testing.T) {
 			t.Errorf("%d attempts and %d trials: %v", puts.Load(), trials.Load(), err)
 		}
 	})
+}
+
+// threeGateways has one connection. A gateway that has been struck answers pings and nothing else.
+type threeGateways struct {
+	store
+	struck, cutOff sync.Map // by address; one that is cut off says so in its welcome
+	hellos         atomic.Int32
+}
+
+func newThreeGateways(t *testing.T) *threeGateways {
+	g := new(threeGateways)
+	g.store = simulated(t, 30*time.Second, func(gateway string, fromClient bool, f *frame.Frame) bool {
+		_, isStruck := g.struck.Load(gateway)
+		_, isCutOff := g.cutOff.Load(gateway)
+		switch {
+		case f.Type == frame.Hello:
+			g.hellos.Add(1)
+		case f.Type == frame.Welcome:
+			rewrite(f, new(pb.Welcome), func(welcome *pb.Welcome) { welcome.CutOff = isCutOff })
+		case !fromClient && isStruck && f.Type == frame.Close:
+			f.Type, f.A, f.Bytes = frame.Note, 0, nil
+		}
+		return true
+	}, func(c *keelhaul.Config) { c.Gateways = allThree })
+	g.put("a", nil)
+	return g
+}
+
+var allThree = []string{"a:1", "b:1", "c:1"}
+
+// strikeOwn returns the gateway of the client's connection, and the others.
+func (g *threeGateways) strikeOwn() (own string, others []string) {
+	own = g.Addresses()[0]
+	g.struck.Store(own, true)
+	return own, slices.DeleteFunc(slices.Clone(allThree), func(it string) bool { return it == own })
+}
+
+func (g *threeGateways) stat() { must(g.Stat(g.t.Context(), g.bucket, "a", nil)) }
+
+// eachChoice repeats a test in which the client chooses among gateways at random.
+func eachChoice(t *testing.T, test func(g *threeGateways)) {
+	for range 12 {
+		synctest.Test(t, func(t *testing.T) { test(newThreeGateways(t)) })
+	}
+}
+
+func TestO80ACallLeavesTheGatewayThatItsClientAndItsDetourHaveFledTo(t *testing.T) {
+	eachChoice(t, func(g *threeGateways) {
+		first, _ := g.strikeOwn()
+		g.within(250*time.Millisecond, g.stat)
+		waitUntil(g.t.(*testing.T), "it has moved", func() bool { return !slices.Contains(g.Addresses(), first) })
+		g.strikeOwn()
+		g.within(250*time.Millisecond, g.stat)
+	})
+}
+
+func TestO79ADetourPassesOverAGatewayThatIsCutOff(t *testing.T) {
+	eachChoice(t, func(g *threeGateways) {
+		_, others := g.strikeOwn()
+		g.cutOff.Store(others[0], true)
+		g.within(250*time.Millisecond, g.stat)
+	})
+}
+
+func TestO79TheSearchForADetourBeginsQuicklyAndSlowsDown(t *testing.T) {
+	for outage, limit := range map[time.Duration]time.Duration{300 * time.Millisecond: time.Second, 15 * time.Second: 25 * time.Second} {
+		eachChoice(t, func(g *threeGateways) {
+			_, others := g.strikeOwn()
+			g.cutOff.Store(others[0], true)
+			g.cutOff.Store(others[1], true)
+			time.AfterFunc(outage, g.cutOff.Clear)
+			if g.within(limit, g.stat); g.hellos.Load() > 16 {
+				g.t.Errorf("it dialled %d times", g.hellos.Load())
+			}
+		})
+	}
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/health"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // Spare connections are for transfers that wait for slots whose holders may be waiting for them (P5.j).
@@ -26,7 +28,7 @@ const (
 type spares struct {
 	uploads, downloads atomic.Int32              // how many streams are open
 	openedAt           atomic.Pointer[time.Time] // when one that is not small last got a slot
-	dialling           [detouring + 1]bool       // guarded by pool.mu
+	dialling           [resuming + 1]bool        // guarded by pool.mu
 }
 
 // counts returns how many streams are open in the direction of t, and in the other.
@@ -74,26 +76,31 @@ func (p *pool) keepSpare(t transfer, g *gateway) {
 		defer p.mu.Unlock()
 		p.spares.dialling[t] = false
 	}()
-	conn, welcome, err := p.connect(g.address, encode(p.hello()))
-	if err == nil && t == detouring && welcome.CutOff {
-		conn.Close()
-		err = errNoAnswer
-	}
+	conn, welcome, err := p.connect(g.address, encode(p.hello()), dialTimeout)
 	if err != nil {
 		waitFor(p.life, time.After(settleTime+rand.N(settleTime)))
 		return
 	}
-	now := time.Now()
-	added := &connection{Conn: conn, gateway: g, origin: welcome.Origin, load: health.NewLoad(now), spareFor: t}
 	p.mu.Lock()
-	p.open = append(p.open, added)
+	added := p.addSpare(t, g, conn, welcome)
 	p.mu.Unlock()
+	p.retireWhenIdle(added, settleTime)
+}
+
+// addSpare needs pool.mu.
+func (p *pool) addSpare(t transfer, g *gateway, conn *mux.Conn, welcome *pb.Welcome) *connection {
+	added := &connection{Conn: conn, gateway: g, origin: welcome.Origin, load: health.NewLoad(time.Now()), spareFor: t}
+	p.open = append(p.open, added)
 	go p.supervise(added)
-	for waitFor(p.life, time.After(settleTime)) {
-		isYoung := t == detouring && time.Since(now) < 5*settleTime
-		if state := conn.State(); !state.Usable || (state.Streams == 0 && !isYoung) {
+	return added
+}
+
+// retireWhenIdle keeps c for at least so long, and until it has no stream.
+func (p *pool) retireWhenIdle(c *connection, least time.Duration) {
+	for pause := least; waitFor(p.life, time.After(pause)); pause = settleTime {
+		if state := c.State(); !state.Usable || state.Streams == 0 {
 			break
 		}
 	}
-	conn.Retire()
+	c.Retire()
 }
