@@ -3,7 +3,7 @@
 A node that computes pieces asks the six holders at which it has the fewest reads waiting. On a spinning disk it works on sixteen pieces at once,
 does not wait for its own disk, and may read 200 MB/s. Beside the farm's load a column then gets 11 to 12 MB/s, where it had 6.3.
 
-**Status:** in force. [Planning](../docs/operate/planning.md#measured) has the present figures.
+**Status:** in force. [Planning](../docs/benchmarks/disks.md#measured) has the present figures.
 
 ## The problem
 

@@ -37,7 +37,7 @@ The planner and the gateways' lottery, on disks that are only numbers (`crates/k
 | A machine lost at 85%, then filled to 95% | 94.6 to 96.2% | 7.8%, which is what it held |
 | Four machines added at 85% | 63.7 to 64.8% | 16.0%, which is their share |
 
-Real processes, with disks of 128 to 384 MiB, are in [Planning](../docs/operate/planning.md#measured). Their disks
+Real processes, with disks of 128 to 384 MiB, are in [Planning](../docs/benchmarks/disks.md#measured). Their disks
 differ more, by 81 to 90% at 85%. One upload is a much larger part of such a disk.
 
 ## Moves for chance

@@ -22,7 +22,7 @@ Repair drops a stray's chunks as soon as it sees them, which would race with the
 was taken for dead, and nothing is dropped from it until the planner has seen it again. The mark also keeps the
 planner from calling off its own moves that even out the disks, whose leavers are alive and full too.
 
-[Planning](../docs/operate/planning.md#measured) has the figures. What was written to a node's groups while it was away
+[Planning](../docs/benchmarks/disks.md#measured) has the figures. What was written to a node's groups while it was away
 must still be copied, so they grow with the outage.
 
 ## Maintenance

@@ -3,7 +3,7 @@
 A coded column is kept to about 128 GB, so a disk of 16 TB is in 125 coded groups. Each is rebuilt by another
 disk, whether the first has died or has come back empty.
 
-**Status:** in force. [Planning](../docs/operate/planning.md#measured) has the present figures.
+**Status:** in force. [Planning](../docs/benchmarks/disks.md#measured) has the present figures.
 
 ## The problem
 

@@ -22,7 +22,7 @@ But the gateway had the bucket cached, and confirmed the puts whose names were i
 | The root's latest folders were put back, after either fault | Both could be read. |
 | `keelhaul recover`, after the old copies | They were lost. Its plan said "3 objects are lost with their buckets", and the gateway then said "bucket not found". |
 
-So the bucket is served as it is while the root is only down, and its objects go only if the operator gives up the root's writes, which [the runbook](../../docs/operate/runbooks.md#recovery) says.
+So the bucket is served as it is while the root is only down, and its objects go only if the operator gives up the root's writes, which [the runbook](../../docs/operate/recovery.md) says.
 A gateway that reaches a stopped root could refuse them sooner, and one that is cut off could not. Nothing was changed.
 
 **Topic:** In the catalog.

@@ -346,7 +346,7 @@ auditor worked from the documents alone, and checked `8161ede`, in a release bui
 
 | Promise | Stated in | Scenarios |
 |---|---|---|
-| A healthy report means that everything saved can be read, and that one failure domain may be wiped. `lost_objects` names what cannot be read, and nothing else | P1.h, [deployment.md](../../docs/operate/deployment.md#health) | All |
+| A healthy report means that everything saved can be read, and that one failure domain may be wiped. `lost_objects` names what cannot be read, and nothing else | P1.h, [deployment.md](../../docs/operate/health.md) | All |
 | A node refuses the folder of another node or cluster, and a folder that is in use | [deploy/config](../../deploy/config) | `disks.swapped_folders`, `disks.second_processes` |
 | Members on the wrong folders cost no chunk, and the override does only what it says | [deployment.md](../../docs/operate/deployment.md), [catalog.md](../../docs/operate/catalog.md) | `disks.create_again_*`, `disks.the_override` |
 | A disk that is put back under its node's name brings its objects back, and a dead node can be removed | [runbooks.md](../../docs/operate/runbooks.md) | `disks.*not_mounted`, `disks.*removed*` |

@@ -185,7 +185,7 @@ cluster, on that member's machine and with the same arguments. It needs the `ros
     keelhaul bench bench/workloads/billion.toml --bucket filled
 
 The objects are empty, and their records are padded to the ordinary size. The cluster serves at
-once, but is not healthy until [an audit](../../docs/operate/deployment.md#the-audit) has read every record,
+once, but is not healthy until [an audit](../../docs/operate/health.md#the-audit) has read every record,
 which takes hours. The run above slowed that audit down with `keeper.audit_rate=20`. The records
 were never in the Raft log, so do not use such a cluster to test the loss of a member's disk.
 
