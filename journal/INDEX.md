@@ -289,6 +289,7 @@
 - [Timeouts are derived from a few named times](fewer-timers.md). Each mechanism had brought its own constants.
 - [Libraries replace our own signer, histogram and HTTP loops, but not our parser of units](libraries-in-the-servers.md). The libraries for units would silently change what a config means.
 - [Each kind of id has a type of its own](typed-ids.md). Swapped arguments used to compile.
+- [One answer to each question did not make a small put simpler](what-went-and-what-came.md). The lines, settings and mechanisms that went, beside those that came.
 
 ## Bugs
 

@@ -12,7 +12,7 @@ The same machines then answer what the large runs left open: does the checker pa
 
 ## The answer
 
-[Scale](../docs/scale.md#sixteen-machines-old-and-new) has the table. The timeouts hold: each of the six runs had three new leaders, all at a leader's power cut.
+Its table was on a page that did not land. The timeouts hold: each of the six runs had three new leaders, all at a leader's power cut.
 That fault's worst wait fell to 0.38 of what it was, and is now close to that of a fault which needs no election. A gateway's fell only to 0.7. Two gateways
 then have more load than their network carries, which may be why.
 

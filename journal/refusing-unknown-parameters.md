@@ -35,7 +35,7 @@ refusal is seen at once, and an overwrite may never be. Reads keep the old rule.
 
 We expected the bugs to be in listings, ranges and `aws-chunked` bodies. There were none but a
 carriage return that was not escaped: 900 random listings matched a model, and 12,000 requests with
-random headers caused no panic. [Ceph's suite](../docs/guide/s3.md#how-it-is-tested) was run after
+random headers caused no panic. [Ceph's suite](bugs/headers-read-as-s3s-reads-them.md#cephs-s3-tests) was run after
 these fixes, and found no more.
 
 ## The same search, elsewhere

@@ -13,7 +13,7 @@ the recorded load had ended. The keeper moved groups for no reason, and we thoug
 
 ## The answer
 
-It does: [Scale](../docs/scale.md#the-whole-farm) has the figures. They come from our notes of each run's summary, since the raw records were not kept.
+It does. The documents no longer have its table. The figures come from our notes of each run's summary, since the raw records were not kept.
 
 - **Neither cluster ran the last build.** The first lacked the mended follows, the standby connections to witnesses, and the changes to repair and to segments' sizes.
   The second had all those, and also [a weight for free room](placing-by-bytes.md#moves-for-chance) that we then took back. That weight cut the map's changes in a run only from 540 to 230.

@@ -27,7 +27,7 @@ Those with three cores were on a busy machine, and used a stand-in that computed
 | The next block is prefetched while one is encrypted | 0.91 | | 0.96 |
 | Both | 0.77 | | 0.96 |
 
-The last column shares [a flaw of order](bulk-cpu.md#a-second-attempt), which the middle one was run to rule out. In the middle one, a stream of 4 KiB gets ran
+The last column shares [a flaw of order](bulk-cpu.md), which the middle one was run to rule out. In the middle one, a stream of 4 KiB gets ran
 beside the bulk. Its p99 was 14.1 ms before and 13.1 after.
 
 Prefetching needs `unsafe`, and its gain did not repeat, so it was not kept. Nor was a backlog of 512 KiB for each socket: 0.87, 0.69 and 0.85 s/GB against 0.83, 0.91 and 0.79.
