@@ -102,7 +102,9 @@ async fn one_stream_among_stalled(memory: usize) {
 async fn p5_j_with_every_slot_taken_callers_wait_in_order_or_are_told() {
     let farm = one_connection(256 * MIB).await;
     farm.put("master", &random_bytes(3, 4 * MIB)).await;
-    let mut stalled = join_all((0..SLOTS).map(|_| stall_after(&farm.client, "master", 1))).await;
+    // These stop at once. While any read ahead, the time of those that wait would not count.
+    let slow = farm.client.with_read_ahead(16 << 10);
+    let mut stalled = join_all((0..SLOTS).map(|_| stall_after(&slow, "master", 1))).await;
 
     // These are too large for the slots that are reserved for small operations (P5.m).
     let size = 257 * KIB;

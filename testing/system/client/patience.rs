@@ -55,9 +55,13 @@ async fn p4_d_a_paused_download_that_has_lost_its_stream_keeps_its_version() {
         for name in names {
             farm.client.delete(BUCKET, name, Default::default()).await.unwrap();
         }
-        let read =
-            async || farm.read_with(last, GetOptions { version, ..Default::default() }).await;
-        eventually("it has gone", async || read().await == Err(ErrorKind::VersionGone)).await;
+        let has_gone = async || {
+            // A read keeps its version while it lasts, so reads with no pause could keep it for ever.
+            sleep(2 * SECOND).await;
+            let read = farm.read_with(last, GetOptions { version, ..Default::default() }).await;
+            read == Err(ErrorKind::VersionGone)
+        };
+        eventually("it has gone", has_gone).await;
     }
     // All its bytes have come, but a shortage of memory would have it ask for them again.
     farm.read_with("short", GetOptions { version, ..Default::default() }).await.unwrap();

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod as_keeper;
 mod balance;
 mod btrfs;
 mod changes;

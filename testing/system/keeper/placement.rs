@@ -8,6 +8,7 @@ use keelhaul_lab::{Cluster, MIB, damage_every, random_bytes, wait_until};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 
+use crate::as_keeper::{connect, keeper_config};
 use crate::changes::{edit_nodes, is_among};
 
 fn wait_settled(cluster: &Cluster) -> Value {
@@ -34,10 +35,27 @@ fn a_small_disk_gets_a_small_share_and_does_not_fill() {
     set_field(&cluster, &["storage-0"], "settings.capacity = '48MiB'");
     cluster.restart("storage-0");
     wait_settled(&cluster);
-    // An equal share of this would be 59 MiB.
-    cluster.fill("kept", 1200);
+    let (_node, catalog) = connect(&cluster, keeper_config(&cluster));
+    let map = cluster.runtime.block_on(catalog.refresh_map()).unwrap();
+    let groups_on = |name: &String| {
+        let node = map.storage_nodes.iter().find(|it| it.name == *name).unwrap().id;
+        map.groups.iter().filter(|it| it.members.contains(&node)).count()
+    };
+    let names = cluster.names("storage");
+    let groups = Vec::from_iter(names.iter().map(groups_on));
+    assert!(groups[0] > 0 && groups[1..].iter().all(|it| 4 * groups[0] < *it), "{groups:?}");
+
+    // An equal share of this would be 59 MiB. Writes that came together would favour the idlest disk.
+    let body = random_bytes(7, MIB / 4);
+    for name in (0..392).map(|number| format!("kept/{number}")) {
+        let put = cluster.client.put(BUCKET, &name, body.clone(), Default::default());
+        cluster.runtime.block_on(put).unwrap();
+        cluster.record(&name, 7, body.len());
+    }
     let status = wait_settled(&cluster);
-    let (small, large) = (bytes_on(&status, "storage-0"), bytes_on(&status, "storage-1"));
+    // Writes avoid a disk that is slow for a moment, so any one of the large ones may get little.
+    let large = names[1..].iter().map(|it| bytes_on(&status, it)).sum::<u64>() / 4;
+    let small = bytes_on(&status, "storage-0");
     assert!(small > 0 && 2 * small < large, "{status:#}");
     cluster.verify();
 }

@@ -247,7 +247,8 @@ async fn p1_a_delete_that_its_shard_has_lost_is_not_undone() {
 async fn p1_a_restore_finds_an_overwrite_however_many_have_followed_it() {
     let cluster = Cluster::builder().gateways(1).storage(3).catalog_shards(1);
     let cluster = cluster.set("keeper.grace=1s").set("storage.capacity=1GiB");
-    let mut farm = Farm::on(cluster.start(), |_| {}).await;
+    // An attempt that was given up keeps its chunk for this long.
+    let mut farm = Farm::on(cluster.set("keeper.abandon_after=20s").start(), |_| {}).await;
     save(&farm, 0..1, 1).await;
     let backup = back_up(&farm);
     save(&farm, 0..1, 2).await;
@@ -259,7 +260,6 @@ async fn p1_a_restore_finds_an_overwrite_however_many_have_followed_it() {
             futures::future::join_all(names.iter().map(|name| farm.put(name, &body))).await;
         }
     }
-    // An attempt that was given up keeps its chunk for longer.
     farm.cluster.wait_status("most are collected", |it| it["chunks"].as_u64() < Some(2000));
     farm.cluster.recover(&["--backup", &backup]);
     assert_eq!(count(&mut farm, 0..1, 2).await, 1);

@@ -3,6 +3,8 @@
 
 #![allow(clippy::unwrap_used)]
 
+#[path = "../keeper/as_keeper.rs"]
+mod as_keeper;
 mod by_hand;
 mod copies;
 mod generations;

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_catalog::Catalog;
 use keelhaul_client::{Client, ErrorKind};
 use keelhaul_lab::folders::{change_folders, copy_aside, exchange};
 use keelhaul_lab::harness::{BUCKET, Harness, has_problem};
 use keelhaul_lab::{Builder, Cluster, wait_until};
-use keelhaul_node::{Node, Role};
 use serde_json::Value;
+
+pub(crate) use crate::as_keeper::{connect, keeper_config};
 
 pub(crate) const ROOT: [&str; 3] = ["catalog-0-0", "catalog-0-1", "catalog-0-2"];
 pub(crate) const OTHER: [&str; 3] = ["catalog-1-0", "catalog-1-1", "catalog-1-2"];
@@ -152,20 +152,6 @@ pub(crate) fn expect_no_denial(cluster: &Harness, prefix: &str) {
 pub(crate) fn chunk_copies(cluster: &Cluster) -> f64 {
     let nodes = cluster.nodes().into_iter().filter(|node| node.role == "storage");
     nodes.filter_map(|node| node.metric("keelhaul_storage_chunks")).sum()
-}
-
-pub(crate) fn keeper_config(cluster: &Cluster) -> keelhaul_keeper::Config {
-    keelhaul_node::config::load(&cluster.dir().join("nodes/keeper-0/config.toml"), &[]).unwrap()
-}
-
-/// The catalog, as a keeper with this config sees it.
-pub(crate) fn connect(cluster: &Harness, keeper: keelhaul_keeper::Config) -> (Node, Catalog) {
-    cluster.runtime.block_on(async {
-        let node = keelhaul_node::Config { metrics: None, ..keeper.node };
-        let node = Node::start(&node, Role::Keeper).await.unwrap();
-        let catalog = Catalog::connect(keeper.catalog.endpoints, &node.client_tls());
-        (node, catalog)
-    })
 }
 
 /// Gives the option with which `recover` restores it.
