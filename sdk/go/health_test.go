@@ -20,15 +20,26 @@ import (
 // workUntil keeps every connection busy, since the pool dials only when there is work.
 func (s store) workUntil(what string, holds func(addresses []string) bool) {
 	s.t.Helper()
+	s.repeatUntil(func() { must(s.Stat(s.t.Context(), s.bucket, "a", nil)) }, what, holds)
+}
+
+// getUnraced is a call that gets no rival, since it may be waiting for a write. So it casts no doubt on a gateway.
+func (s store) getUnraced() {
+	_, _, err := s.GetBytes(s.t.Context(), s.bucket, "a", &keelhaul.GetOptions{Wait: time.Minute})
+	must(0, err)
+}
+
+func (s store) repeatUntil(call func(), what string, holds func(addresses []string) bool) {
+	s.t.Helper()
 	for deadline := time.Now().Add(30 * time.Second); !holds(s.Addresses()); {
 		if time.Now().After(deadline) {
 			s.t.Fatalf("gave up waiting until %s: %v", what, s.Addresses())
 		}
-		var stats sync.WaitGroup
+		var calls sync.WaitGroup
 		for range 8 {
-			stats.Go(func() { must(s.Stat(s.t.Context(), s.bucket, "a", nil)) })
+			calls.Go(call)
 		}
-		stats.Wait()
+		calls.Wait()
 		time.Sleep(10 * time.Millisecond)
 	}
 }
@@ -98,8 +109,8 @@ func TestAGatewayThatWasSlowWhenItWasDialledIsLeftToo(t *testing.T) {
 		c.Gateways, c.NoDiscovery, c.Connections = []string{c.Gateways[0], relay}, true, 2
 	})
 	s.put("a", nil)
-	s.workUntil("both gateways are used", spread)
-	s.workUntil("the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, relay) })
+	s.repeatUntil(s.getUnraced, "both gateways are used", spread)
+	s.repeatUntil(s.getUnraced, "the slow one is left", func(addresses []string) bool { return !slices.Contains(addresses, relay) })
 }
 
 func TestP6cAGatewayThatReturnsGetsItsShareBack(t *testing.T) {

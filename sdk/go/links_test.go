@@ -175,12 +175,12 @@ func TestALoneConnectionLeavesAGatewayThatWasSlowWhenItWasDialled(t *testing.T) 
 func TestAComparisonCountsThoughTheConnectionHasLittleWork(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, hasLeft, hasCompared := slowFromTheStart(t)
-		s.workUntil("the other is dialled", func([]string) bool { return hasCompared.Load() })
+		s.repeatUntil(s.getUnraced, "the other is dialled", func([]string) bool { return hasCompared.Load() })
 		for deadline := time.Now().Add(20 * time.Second); !hasLeft(s.Addresses()); time.Sleep(time.Second) {
 			if time.Now().After(deadline) {
 				t.Fatal("it has stayed")
 			}
-			must(s.Stat(t.Context(), s.bucket, "a", nil))
+			s.getUnraced()
 		}
 	})
 }
