@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::gateways::Address;
 use super::record::Status;
 use super::{Link, Pool};
 use crate::retry::at_least;
@@ -68,26 +69,53 @@ impl Pool {
         let (own, others): (Vec<_>, Vec<_>) = links.partition(|it| *it.gateway == *gateway);
         if others.is_empty() {
             let own = own.first()?;
-            self.directory.gateways.lock().any_but(&own.address)?;
+            self.directory.gateways.lock().any_but(&own.address, None)?;
             self.detour.wanted.send_replace(own.subchannel);
         }
         Some(others)
     }
 }
 
+/// An unbroken run of dials that have given no detour.
+struct Search {
+    refused: Option<Address>,
+    pause: Duration,
+    /// When the last pause ended.
+    since: Instant,
+}
+
+impl Search {
+    fn new() -> Self {
+        Self { refused: None, pause: Duration::ZERO, since: Instant::now() }
+    }
+
+    /// Calls are waiting, and one gateway says little of the next, so the first pause is none. They then
+    /// double, since all may be down.
+    async fn pause_after(&mut self, refused: Address) {
+        sleep(at_least(self.pause)).await;
+        let pause = (2 * self.pause).clamp(POLL_PERIOD, SETTLE_TIME);
+        *self = Self { refused: Some(refused), pause, since: Instant::now() };
+    }
+}
+
 pub(super) fn run(pool: Arc<Pool>) -> impl Future<Output = ()> {
     let mut wanted = pool.detour.wanted.subscribe();
     async move {
+        let mut search = Search::new();
         while wanted.changed().await.is_ok() {
+            if search.since.elapsed() > SETTLE_TIME {
+                search = Search::new();
+            }
             let subchannel = *wanted.borrow_and_update();
             let Some(own) = pool.link(subchannel) else { continue };
-            let Some(address) = pool.directory.gateways.lock().any_but(&own.address) else {
-                continue;
-            };
+            let address =
+                pool.directory.gateways.lock().any_but(&own.address, search.refused.as_ref());
+            let Some(address) = address else { continue };
             drop(own);
             // It is kept for a limited time, so that the next may lead elsewhere.
-            match timeout(SETTLE_TIME, pool.directory.dial(subchannel, address)).await {
+            match timeout(SETTLE_TIME, pool.directory.dial(subchannel, address.clone())).await {
                 Ok(Ok(link)) if !link.was_cut_off => {
+                    search = Search::new();
                     *pool.detour.link.lock() = Some(link.clone());
                     pool.changed.notify_waiters();
                     wanted.mark_unchanged();
@@ -100,7 +128,7 @@ pub(super) fn run(pool: Arc<Pool>) -> impl Future<Output = ()> {
                     // The monitor watches over the streams that it still has.
                     pool.subchannels[subchannel].retiring.lock().push(link);
                 }
-                _ => sleep(at_least(SETTLE_TIME)).await,
+                _ => search.pause_after(address).await,
             }
         }
     }

@@ -181,10 +181,16 @@ impl Gateways {
         Some(chosen)
     }
 
-    /// One of the members other than `except`, at random.
-    pub(super) fn any_but(&self, except: &Address) -> Option<Address> {
+    /// One of the members other than `except`, at random. If it can, it passes over the one that has just
+    /// `refused`, or with none, those that have lately failed or been left.
+    pub(super) fn any_but(&self, except: &Address, refused: Option<&Address>) -> Option<Address> {
         let others = self.known.iter().filter(|it| it.is_member && it.address != *except);
-        others.choose(&mut rand::rng()).map(|gateway| gateway.address.clone())
+        let is_trusted = |it: &&Gateway| match refused {
+            Some(refused) => it.address != *refused,
+            None => it.failing.is_none() && !it.shunned.is_active(Instant::now()),
+        };
+        let trusted = others.clone().filter(is_trusted).choose(&mut rand::rng());
+        trusted.or_else(|| others.choose(&mut rand::rng())).map(|it| it.address.clone())
     }
 
     pub(super) fn count(&self) -> usize {
@@ -336,6 +342,18 @@ mod tests {
         let mut gateways = Gateways::new(1, 0);
         gateways.configure(["a:1", "a:2", "a:3", "a:4", "b:1"].map(String::from));
         assert!((0..20).all(|_| gateways.choose(0, &["a:1".into()]).as_deref() == Some("b:1")));
+    }
+
+    #[test]
+    fn a_detour_passes_over_a_gateway_that_was_left_until_another_has_refused() {
+        let [own, left, other] = ["a:1", "b:1", "c:1"].map(Address::from);
+        let mut gateways = Gateways::new(1, 0);
+        gateways.configure([&own, &left, &other].map(|it| it.to_string()));
+        gateways.shun(&left);
+        assert!((0..20).all(|_| gateways.any_but(&own, None) == Some(other.clone())));
+        assert!((0..20).all(|_| gateways.any_but(&own, Some(&other)) == Some(left.clone())));
+        gateways.failed(&other);
+        assert!(gateways.any_but(&own, None).is_some_and(|it| it != own));
     }
 
     #[test]
