@@ -552,6 +552,7 @@
 
 ### In the clients and commands
 
+- [A client whose detour was refused waited seconds to dial another](bugs/a-detour-that-was-refused.md). The gateway that had just been mended still said that it was cut off.
 - [`apply` vouched for disks that it had never seen](bugs/apply-vouches-for-disks-that-it-never-saw.md).
 - [Bundles left out nodes that were removed and still drained](bugs/bundles-leave-out-nodes-that-drain.md).
 - [Mirrors of a busy source kept a far operator from revoking a URL](bugs/busy-mirrors-starve-a-revocation.md).
