@@ -23,3 +23,8 @@ pub fn for_each_seed<T>(
         }
     });
 }
+
+/// For the environment of a cluster's history. The C library's allocator then keeps more of what is freed at hand,
+/// and uses huge pages. Each saves about a sixth of the time, and neither changes the history.
+pub const TUNABLES: (&str, &str) =
+    ("GLIBC_TUNABLES", "glibc.malloc.tcache_count=2000:glibc.malloc.hugetlb=1");

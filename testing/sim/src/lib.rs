@@ -12,7 +12,7 @@ pub mod model;
 pub mod proof;
 pub mod shard;
 
-pub use batch::for_each_seed;
+pub use batch::{TUNABLES, for_each_seed};
 pub use log::MemoryLog;
 
 fn panic_text(panic: &dyn std::any::Any) -> String {

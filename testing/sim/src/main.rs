@@ -20,6 +20,12 @@ enum Command {
     Shard(runner::shard::Arguments),
     /// Simulates one shard on old disks, with the storage nodes that keep its notes.
     Proof(runner::proof::Arguments),
+    /// Prints what a seed draws for a history of a cluster.
+    Plan {
+        seed: u64,
+        #[command(flatten)]
+        focus: cluster::Focus,
+    },
     /// Runs one history of a cluster. Its last line is a report in JSON.
     History {
         seed: u64,
@@ -36,6 +42,10 @@ fn main() -> ExitCode {
         Command::Cluster(arguments) => runner::cluster::run(&arguments),
         Command::Shard(arguments) => runner::shard::run(&arguments),
         Command::Proof(arguments) => runner::proof::run(&arguments),
+        Command::Plan { seed, focus } => {
+            println!("{}", cluster::describe(seed, focus));
+            true
+        }
         Command::History { seed, focus, trace } => cluster::run(seed, focus, trace),
     };
     if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }

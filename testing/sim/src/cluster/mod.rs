@@ -101,6 +101,11 @@ impl Focus {
     }
 }
 
+/// What `seed` draws before its history begins.
+pub(crate) fn describe(seed: u64, focus: Focus) -> String {
+    format!("{:?}", Plan::draw(seed, focus))
+}
+
 /// Runs the history that `seed` stands for, prints its [`Report`], and ends the process.
 pub(crate) fn run(seed: u64, focus: Focus, trace: Option<tracing::Level>) -> ! {
     let folder = tempfile::tempdir().expect("a temporary folder").keep();

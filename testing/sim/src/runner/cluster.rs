@@ -80,8 +80,7 @@ fn run_history(
         .args(["history", &seed.to_string()])
         .args(focus)
         .args(trace.map(|level| format!("--trace={level}")));
-    // A sixth faster, with the C library's allocator keeping more of what is freed at hand.
-    command.env("GLIBC_TUNABLES", "glibc.malloc.tcache_count=2000");
+    command.envs([keelhaul_sim::TUNABLES]);
     let mut child = command.stdout(Stdio::piped()).spawn().expect("a process");
     let mut report = None;
     for line in BufReader::new(child.stdout.take().expect("a pipe")).lines().map_while(Result::ok) {
