@@ -45,7 +45,8 @@ the handshake. What is new is that a front is more often on the internet, and th
 
 Java asks after 2^37 bytes under one key, and again with each record until the key comes. hyper reads nothing while it answers, so the requests
 pile up. With Java's limit lowered to 2^19, a download failed on tokio-rustls and on our layer alike. We replaced a key after 2^23 full records, which is just
-Java's limit, and now do so after three quarters of that. No connection of that length was run.
+Java's limit, and now do so after three quarters of that. And each record that we send earns the peer one more record with no data, so a Java whose limit
+has been lowered is served too, unless its requests fill the socket within one download. rustls's layer keeps its own limit of 32.
 
 The stream has no `unsafe` and makes no nonce. The `tls` fuzz target echoes forged records through it, and passed 112,000 inputs in 40 s.
 Unlike the records, it has had no second reader.

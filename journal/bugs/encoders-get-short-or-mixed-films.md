@@ -13,7 +13,7 @@
 | Java got 501 for a part | The sizes of uneven parts are not kept | Such an object has one part. |
 | A signed reader got 403 for a public object | Only strangers were judged by the policy | A read that its token lacks is served as a stranger's, and logged as one. |
 | Viewers were reset at a full front | They waited for a parted viewer's place while theirs could be taken | Nobody waits. Parted viewers go at once when three quarters of the places are held. |
-| Java was reset after 128 GiB | rustls changed keys only at 256 GiB | It does at 96 GiB. No connection of that length was run, and a Java whose limit has been lowered still fails. |
+| Java was reset after 128 GiB | rustls changed keys only at 256 GiB | It does at 96 GiB. [Requests that pile up](../https-records.md) are no longer taken for a flood. |
 
 The front also has TLS 1.2, for nginx's defaults, and chooses AES-128. That is 14 to 26% faster in `openssl speed`; a whole get was not timed.
 

@@ -98,6 +98,10 @@ fn fuzz_stream(input: &[u8]) {
     }
     wire.extend_from_slice(input);
     _ = model.open(&mut input.to_vec());
+    if model.empty_records_left == 0 {
+        // The echo earns more of those, and how many depends on how it is cut.
+        return;
+    }
 
     let (near, far) = tokio::io::duplex(1 + usize::from(*pipe).pow(2));
     let (mut stream, (mut from, mut to)) = (crate::Stream::new(near, us), tokio::io::split(far));

@@ -17,8 +17,7 @@ use super::{HEADER_SIZE, Layer, MAX_PLAINTEXT, OVERHEAD, Opened};
 const MAX_CIPHERTEXT: usize = MAX_PLAINTEXT + 256;
 
 /// 96 GiB at most. AES-GCM is good for 2^24.5 full records under one key (section 5.5), but from 128 GiB on,
-/// Java asks for a new key with each record until it comes, which would be refused as a flood. So would the
-/// answers to 32 changes in one download, so they must not be frequent.
+/// Java asks for a new key with each record until it comes. In a long download those requests would fill the socket.
 pub const RECORDS_A_KEY: u64 = 3 << 21;
 
 /// Types of content.

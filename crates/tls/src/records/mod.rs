@@ -40,7 +40,10 @@ pub const MAX_OVERHEAD: usize = OVERHEAD + 2 * (OVERHEAD + 5);
 /// How many records in a row may have no application data. The layers above never see them, so
 /// their limits on floods do not apply, and a key update costs us far more than its 27 bytes. An
 /// honest peer sends a few tickets or one update.
-const MAX_EMPTY_RECORDS: u8 = 32;
+///
+/// Each record that we send meanwhile earns one more. Java answers every record with a request for a
+/// new key until that comes, and nobody reads those during an HTTP download.
+const MAX_EMPTY_RECORDS: u32 = 32;
 
 /// Which code frames, encrypts and decrypts records. In a config file it is `tls_records`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, Serialize)]
@@ -82,8 +85,8 @@ pub(crate) trait Layer: Any + Send + Sync {
 pub struct Records {
     layer: Box<dyn Layer>,
     kind: RecordLayer,
-    /// Since the last record that had application data.
-    empty_records: u8,
+    /// How many more may come before the next record that has application data.
+    empty_records_left: u32,
     failure: Option<Box<Error>>,
 }
 
@@ -98,7 +101,7 @@ pub struct Opened {
 
 impl Records {
     pub(crate) fn new(kind: RecordLayer, layer: impl Layer) -> Self {
-        Self { layer: Box::new(layer), kind, empty_records: 0, failure: None }
+        Self { layer: Box::new(layer), kind, empty_records_left: MAX_EMPTY_RECORDS, failure: None }
     }
 
     /// Which record layer this is.
@@ -112,6 +115,7 @@ impl Records {
         if !self.has_peer_closed() {
             self.check()?;
         }
+        self.empty_records_left = self.empty_records_left.saturating_add(1);
         self.layer.seal(plaintext, out).map_err(invalid)
     }
 
@@ -147,13 +151,11 @@ impl Records {
     }
 
     fn limit_empty_records(&mut self, opened: Option<Opened>) -> Result<Option<Opened>, Error> {
-        self.empty_records = match (&opened, self.empty_records) {
-            (None, count) => count,
-            (Some(record), _) if !record.plaintext.is_empty() => 0,
-            (Some(_), MAX_EMPTY_RECORDS) => {
-                return Err(PeerMisbehaved::TooManyEmptyFragments.into());
-            }
-            (Some(_), count) => count + 1,
+        self.empty_records_left = match (&opened, self.empty_records_left) {
+            (None, left) => left,
+            (Some(record), _) if !record.plaintext.is_empty() => MAX_EMPTY_RECORDS,
+            (Some(_), 0) => return Err(PeerMisbehaved::TooManyEmptyFragments.into()),
+            (Some(_), left) => left - 1,
         };
         Ok(opened)
     }

@@ -252,6 +252,22 @@ fn p5_i_a_flood_of_records_with_no_data_is_refused() {
 }
 
 #[test]
+fn p5_i_each_record_of_a_download_may_be_answered_by_one_request_for_a_key() {
+    for (too_many, is_served) in [(0, true), (1, false)] {
+        let (mut us, mut peer) = connected(RecordLayer::InPlace, Side::Server);
+        let mut out = [0; 1 + MAX_OVERHEAD];
+        (0..1000).try_for_each(|_| us.seal(b"a", &mut out).map(drop)).unwrap();
+        let mut pile = Vec::new();
+        for _ in 0..1000 + MAX_EMPTY_RECORDS + too_many {
+            pile.extend(peer.forge(HANDSHAKE, &[KEY_UPDATE, 0, 0, 1, 1]));
+            peer.update_sending_key().unwrap();
+        }
+        pile.extend(peer.forge(APPLICATION_DATA, b"GET"));
+        assert_eq!(open(&mut us, pile).is_ok_and(|it| it == b"GET"), is_served);
+    }
+}
+
+#[test]
 fn user_canceled_is_passed_over() {
     for layer in LAYERS {
         let (mut us, mut peer) = connected(layer, Side::Server);
