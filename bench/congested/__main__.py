@@ -11,6 +11,7 @@ PLACE, the narrow link:
     gateway   each gateway's, 400 Mbit/s         storage   each storage machine's, 150 Mbit/s
     rack      one uplink for all clients, 500    client    one client machine's, 200
     far       the same at 100, 80 ms away        none      no link is narrow
+    tunnel    each gateway's, about 800, through a program that stalls and pays for each packet, as between virtual machines
 LOAD:
     0 is the control, with no bulk. 70, 95 or 120 is paced bulk at about that percentage of the link.
     flat adds ranges and puts that go as fast as they can. gets and puts are the same, one way only.
@@ -88,7 +89,7 @@ def main() -> int:
     )
     parser.add_argument("--json", help="appends each scene's figures to this file")
     parser.add_argument(
-        "--keep", help="keeps each scene's logs, reports and sockets under this folder"
+        "--keep", help="keeps each scene's logs, reports, counters and sockets under this folder"
     )
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     options = parser.parse_args()

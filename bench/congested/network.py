@@ -5,6 +5,7 @@ import contextlib
 import ctypes
 import fcntl
 import os
+import random
 import re
 import select
 import socket
@@ -16,9 +17,11 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
-from .scene import CLIENTS, MACHINES, Scene
+from .scene import CLIENTS, GATEWAYS, MACHINES, Scene
 
 LIBC = ctypes.CDLL(None, use_errno=True)
+
+TUNNEL_MTU = 60_000
 
 Counts = collections.defaultdict[str, float]
 
@@ -77,7 +80,7 @@ def lay_network(scene: Scene) -> None:
         lines += [f"link add up netns port-{it} type veth peer name to-{it} netns fabric"]
     run(["ip", "-batch", "-"], "\n".join(lines).replace("add up ", "add name up "))
     # Segments of at most 8 packets keep the cores free, and the queues fine enough.
-    up = "gso_max_segs 8 up"
+    up = f"mtu {TUNNEL_MTU} up" if scene.place == "tunnel" else "gso_max_segs 8 up"
     lines = ["link add servers type bridge", "link add clients type bridge"]
     lines += ["link add servers-out type veth peer name clients-out"]
     for rack in "servers", "clients":
@@ -109,6 +112,10 @@ def lay_network(scene: Scene) -> None:
 
 
 def narrow_links(scene: Scene) -> None:
+    if scene.place == "tunnel":
+        for it, device in ((it, device) for it in GATEWAYS for device in ("up", "down")):
+            in_child(relay, divert(it, [device], TUNNEL_MTU), tunnel(scene.mbit, it))
+        return
     rate = scene.mbit * 125_000
     limit = max(
         rate * (0.004 if scene.has("shallow") else 1 if scene.has("deep") else 0.2), 100_000
@@ -117,25 +124,53 @@ def narrow_links(scene: Scene) -> None:
         queue = f"tbf rate {rate * 8:.0f}bit burst {max(32_000, rate / 2000):.0f} limit {limit:.0f}"
         run([*on(space), "tc", "qdisc", "add", "dev", device, "root", *queue.split()])
     if scene.place == "far":
-        with inside("port-c0"):
-            tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
-            fcntl.ioctl(tun, 0x400454CA, struct.pack("16sH22x", b"far", 0x1001))
-        lines = ["link set far txqueuelen 20000 up", "route add default dev far table 9"]
-        lines += [f"rule add iif {device} lookup 9" for device in ("up", "down")]
-        run([*on("port-c0"), "ip", "-batch", "-"], "\n".join(lines))
-        in_child(delay, tun, 0.04)
+        in_child(relay, divert("c0", ["up", "down"], 1500), lambda now, _: now + 0.04)
 
 
-def delay(tun: int, seconds: float) -> None:
+def divert(machine: str, devices: list[str], mtu: int) -> int:
+    """Sends what comes into those devices of its port to a file, and on from there once it is written back."""
+    name, table = f"from-{devices[0]}", 9 + (devices[0] == "down")
+    with inside(f"port-{machine}"):
+        tun = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
+        fcntl.ioctl(tun, 0x400454CA, struct.pack("16sH22x", name.encode(), 0x1001))
+    lines = [f"link set {name} txqueuelen 20000 mtu {mtu} up"]
+    lines += [f"route add default dev {name} table {table}"]
+    lines += [f"rule add iif {device} lookup {table}" for device in devices]
+    run([*on(f"port-{machine}"), "ip", "-batch", "-"], "\n".join(lines))
+    return tun
+
+
+def relay(tun: int, leaves_at: Callable[[float, int], float | None]) -> None:
+    """Keeps each packet until the time that is given for its arrival and its size, or drops it."""
     os.nice(-15)
     line: collections.deque[tuple[float, bytes]] = collections.deque()
     while True:
         select.select([tun], [], [], max(0, line[0][0] - time.monotonic()) if line else 1)
         with contextlib.suppress(BlockingIOError):
             for _ in range(32):
-                line.append((time.monotonic() + seconds, os.read(tun, 2000)))
+                packet = os.read(tun, 1 << 16)
+                if due := leaves_at(time.monotonic(), len(packet)):
+                    line.append((due, packet))
         while line and line[0][0] <= time.monotonic():
             os.write(tun, line.popleft()[1])
+
+
+def tunnel(mbit: float, seed: str) -> Callable[[float, int], float | None]:
+    """A program that spends as long on each packet as on 38 KB of it, and loses a tenth of its time, 3 ms at once."""
+    idle_at, per_byte = 0.0, 0.8 * TUNNEL_MTU / (TUNNEL_MTU + 38_000) / (mbit * 125_000)
+    is_lost = random.Random(seed).choices([True, False], [1, 9], k=9973)
+
+    def leaves_at(now: float, size: int) -> float | None:
+        nonlocal idle_at
+        if idle_at > now + 0.05:
+            return None
+        idle_at = max(idle_at, now)
+        while is_lost[int(idle_at / 0.003) % len(is_lost)]:
+            idle_at = (int(idle_at / 0.003) + 1.001) * 0.003
+        idle_at += (38_000 + size) * per_byte
+        return idle_at + 0.0003
+
+    return leaves_at
 
 
 def start_rival(until: float) -> list[int]:

@@ -63,7 +63,9 @@ def play(scene: Scene, work: Path, keep: Path | None) -> Figures:
         ]
     )
     narrow_links(scene)
-    in_child(probe, *(("g0", "s0") if scene.place == "storage" else ("c0", "g0")), work / "probe")
+    in_child(
+        probe, *(("g0", "s0") if scene.place == "storage" else ("c0", "g0")), work / "probe.txt"
+    )
     for _ in range(2 * len(os.sched_getaffinity(0)) * scene.has("busy")):
         subprocess.Popen(["sh", "-c", "while :; do :; done"])
     parts = start_load(scene, store, work)
@@ -88,6 +90,7 @@ def play(scene: Scene, work: Path, keep: Path | None) -> Figures:
         time.sleep(max(0, 1 - (time.time() - at)))
     if keep:
         keep.mkdir(parents=True, exist_ok=True)
+        (work / "counters.json").write_text(json.dumps(samples))
         for file in work.glob("*.*"):
             shutil.copy(file, keep)
     return summarise(scene, work, samples, restarted)
@@ -145,7 +148,7 @@ def summarise(
         return percentile(pairs, share) / 1000
 
     probes = [
-        tuple(map(float, it.split())) for it in (work / "probe").read_text().splitlines()[:-1]
+        tuple(map(float, it.split())) for it in (work / "probe.txt").read_text().splitlines()[:-1]
     ]
     trips = [(took * 1000, 1) for at, took in probes if start <= at <= end]
     plain = scene.mbit * 125_000 * PAYLOAD

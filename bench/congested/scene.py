@@ -1,6 +1,7 @@
 """What a scene's name stands for: its machines, its narrow link and its workload."""
 
 MBIT = {"gateway": 400, "storage": 150, "rack": 500, "client": 200, "far": 100, "none": 800}
+MBIT["tunnel"] = 800
 GATEWAYS = [f"g{n}" for n in range(2)]
 STORES = [f"s{n}" for n in range(7)]
 CLIENTS = [f"c{n}" for n in range(4)]
@@ -33,7 +34,8 @@ class Scene:
         """The namespace and device of each narrow queue, in two lists: one for each direction."""
         if self.place == "rack":
             return [[("fabric", "servers-out")], [("fabric", "clients-out")]]
-        machines = {"gateway": GATEWAYS, "storage": STORES, "none": []}.get(self.place, ["c0"])
+        places = {"gateway": GATEWAYS, "tunnel": GATEWAYS, "storage": STORES, "none": []}
+        machines = places.get(self.place, ["c0"])
         return [[(f"port-{it}", device) for it in machines] for device in ("down", "up")]
 
     def workload(self) -> str:
@@ -45,6 +47,7 @@ class Scene:
         # The rate of downloads at which the narrow link is full.
         room, small, per_byte = {
             "gateway": (2 * link, gets + 3 * puts, 1 + UP * COPIES),
+            "tunnel": (2 * link, gets + 3 * puts, 1 + UP * COPIES),
             "storage": (7 * link, gets, 1),
         }.get(self.place, (link, gets, 1))
         share = int(self.load) / 100 if self.load.isdigit() else 0.4

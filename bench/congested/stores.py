@@ -89,7 +89,7 @@ class Cluster:
 
     def counters(self) -> Counts:
         found: Counts = collections.defaultdict(float)
-        for _, _, machine, port in self.nodes:
+        for name, _, machine, port in self.nodes:
             with contextlib.suppress(OSError), inside(machine):
                 with socket.create_connection((host(machine), port + 1), 1) as tcp:
                     tcp.sendall(b"GET /metrics HTTP/1.1\r\nHost: rig\r\nConnection: close\r\n\r\n")
@@ -99,6 +99,8 @@ class Cluster:
                         found[metric] = max(found[metric], float(value))
                     else:
                         found[metric] += float(value)
+                    if name == "gateway-0" and metric.startswith("paced_"):
+                        found[f"first_{metric}"] = float(value)
         for log in self.work.glob("*.log"):
             found["suspicions"] += log.read_text().count("storage link is down")
         for process in self.processes:
