@@ -301,6 +301,7 @@
 - [Uploads that had only paused ended as `Busy`](bugs/paused-uploads-fill-the-open-chunks.md).
 - [A put that asked to be private was served to strangers](bugs/private-put-is-public.md).
 - [One slow storage node set the speed of large uploads](bugs/slow-storage-node-paces-uploads.md).
+- [Uploads timed out while their earlier blocks waited at the gateway](bugs/uploads-time-out-on-full-links.md).
 
 ### In gateways and the S3 front
 

@@ -73,7 +73,7 @@ func (p *pool) roomBeyond(avoid avoidance, own *gateway) *connection {
 // isQueued reports whether a stream may only be waiting behind the bytes that its connection is carrying.
 func (p *pool) isQueued(c *connection, stream *mux.Stream) bool {
 	bytes := c.State().MovingBytes
-	if bytes > 0 && stream.WaitsItsTurn(hedge.LeastDelay) {
+	if bytes > 0 && stream.WaitsItsTurn(hedge.LeastDelay) || p.awaitsItsTurn(c, stream) {
 		return true
 	} else if bytes < queueBytes {
 		return false
@@ -84,6 +84,18 @@ func (p *pool) isQueued(c *connection, stream *mux.Stream) bool {
 		each.Ping()
 	}
 	return p.hasOwnQueue(c)
+}
+
+// awaitsItsTurn reports whether a transfer is only waiting for its turn on a full network, as it would at
+// another gateway (T-72).
+func (p *pool) awaitsItsTurn(c *connection, stream *mux.Stream) bool {
+	isSlow := func(it *connection) bool { return it.State().TurnWait >= hedge.LeastDelay }
+	if !isSlow(c) || !stream.IsWithinTurn() {
+		return false
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.ContainsFunc(p.open, func(other *connection) bool { return other.gateway != c.gateway && isSlow(other) })
 }
 
 // hasOwnQueue reports whether this client's own bytes may be what delays c. A slow link at this end delays all

@@ -30,13 +30,13 @@ use tokio::time::{Instant, Sleep, sleep, timeout};
 use crate::client::StorageClient;
 use crate::coded::{Pieces, Reservation};
 use crate::copies::{CaughtUp, Copies};
-use crate::held_back::await_held_back;
+use crate::held_back::{are_backed_up, await_held_back, is_network_full};
 use crate::node::{Node, recent_latency};
 use crate::patience::Patience;
 use crate::quorum::SealRule;
 use crate::round::wait_for_round;
 use crate::scope::RequestScope;
-use crate::timers::{DEAD_AFTER, POLL, STALL};
+use crate::timers::{DEAD_AFTER, POLL, STALL, SUSPECT_AFTER};
 use crate::topology::Topology;
 
 const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
@@ -341,7 +341,8 @@ impl OpenChunk {
     /// How many blocks the next append may have.
     pub(crate) fn room(&self) -> u32 {
         let most = if self.pieces.is_some() { MAX_STRIPES } else { MAX_APPENDS };
-        if self.is_due() || self.copies.in_flight() >= most {
+        let is_backed_up = || self.copies.has_waited(SUSPECT_AFTER) && are_backed_up(&self.nodes);
+        if self.is_due() || self.copies.in_flight() >= most || is_backed_up() {
             return 0;
         }
         let in_request = MAX_TRANSFER_BLOCKS - self.held.len() as u32;
@@ -443,6 +444,8 @@ impl OpenChunk {
     ) -> Result<bool, Error> {
         let Destination { storage, patience, .. } = &*self.destination;
         let explain = |error| storage.topology().explain(self.chunk.group, error);
+        // On a full network it would be no faster without its last replica, which repair would have to fill.
+        let is_blocked = || is_blocked() && !is_network_full(&self.nodes);
         let progressed =
             self.copies.drive(storage, patience, is_blocked, context).map_err(explain)?;
         if self.nodes.iter().any(|node| node.is_crowded()) {

@@ -118,6 +118,11 @@ impl Copies {
             .unwrap_or(0)
     }
 
+    /// Whether it has had appends in flight for so long.
+    pub(crate) fn has_waited(&self, time: Duration) -> bool {
+        self.in_flight() > 0 && self.busy_since.elapsed() >= time
+    }
+
     /// How far a replica may fall behind. When every disk is busy, which of three is last is a
     /// matter of chance, and leaving it behind would only add repair to the overload. So this goes
     /// by the slowest of the majority, which one bad node cannot stretch.

@@ -14,10 +14,19 @@ use crate::copies::CaughtUp;
 use crate::node::Node;
 use crate::timers::{DEAD_AFTER, POLL};
 
+/// So many appends keep a link busy.
+const BUSY_WITH: u32 = 4;
+
 /// Whether the wait for these nodes is at our own pacer, and so no fault of theirs. One slow link among fast ones
 /// is that node's fault.
 pub(crate) fn is_network_full<'a>(nodes: impl IntoIterator<Item = &'a Arc<Node>>) -> bool {
     are_most(nodes, |it| it.is_held_back())
+}
+
+/// Whether their links have enough appends waiting at our pacer to stay busy. If each upload added all that it
+/// could, they would all end together, long after their clients had last heard of them.
+pub(crate) fn are_backed_up(nodes: &[Arc<Node>]) -> bool {
+    are_most(nodes, |it| it.write_load() >= BUSY_WITH && it.is_held_back())
 }
 
 fn are_most<T>(all: impl IntoIterator<Item = T>, is_so: impl Fn(T) -> bool) -> bool {

@@ -21,13 +21,19 @@ struct Info {
     snd_mss: u32,
     _after_mss: [u32; 12],
     rtt: u32,
-    _after_rtt: [u32; 19],
+    _after_rtt: [u32; 7],
+    total_retrans: u32,
+    _after_retrans: [u32; 11],
     min_rtt: u32,
     _after_min_rtt: [u64; 3],
     rwnd_limited: u64,
+    _after_limited: [u64; 5],
+    rcv_ooopack: u32,
 }
 
 const _: () = assert!(offset_of!(Info, rtt) == offset_of!(libc::tcp_info, tcpi_rtt));
+const _: () =
+    assert!(offset_of!(Info, total_retrans) == 100 && offset_of!(Info, rcv_ooopack) == 224);
 
 /// The handshake gives the first round trip.
 pub(crate) fn figures(tcp: &TcpStream) -> Option<Figures> {
@@ -44,6 +50,7 @@ pub(crate) fn figures(tcp: &TcpStream) -> Option<Figures> {
         shortest: micros(info.min_rtt.min(info.rtt)),
         segment_bytes: info.snd_mss as usize,
         unread_micros: info.rwnd_limited,
+        losses: info.total_retrans.wrapping_add(info.rcv_ooopack),
     })
 }
 

@@ -74,6 +74,8 @@ pub struct Figures {
     pub segment_bytes: usize,
     /// For how long in all it has waited for the peer to read.
     pub unread_micros: u64,
+    /// How many packets it has sent again, or received beyond a gap. It wraps.
+    pub losses: u32,
 }
 
 impl Figures {

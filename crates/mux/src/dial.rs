@@ -164,6 +164,11 @@ impl Connection {
         self.shared().with(|state| state.pace.as_ref().is_some_and(|it| it.is_delaying()))
     }
 
+    /// If the server says that its network is full, how long this connection's bulk waits for each turn (T-72).
+    pub fn turn_wait(&self) -> Option<Duration> {
+        self.shared().with(|state| state.turn_wait())
+    }
+
     /// Opens a stream, waiting behind earlier callers for a slot. If it fails or is cancelled,
     /// nothing has been sent.
     pub async fn open(&self, open: Open) -> Result<ClientStream, Error> {

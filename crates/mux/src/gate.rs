@@ -153,6 +153,7 @@ impl State {
         self.measured_at = now;
         let Some(figures) = tcp.figures() else { return };
         self.pacer.on_kernel(Some(figures.round_trips()), now);
+        self.pacer.on_packets(figures.segment_bytes, figures.losses, now);
         if figures.unread_micros > self.unread.0 {
             self.unread = (figures.unread_micros, now);
         }

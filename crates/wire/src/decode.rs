@@ -199,7 +199,8 @@ impl Header {
             }
             kind::RECLAIM_SLOTS if self.stream == StreamId::CONNECTION => Content::ReclaimSlots,
             kind::TIMES if self.stream == StreamId::CONNECTION && bytes.len() >= 16 => {
-                Content::Times { sent: bytes.get_u64(), transit: bytes.get_i64() }
+                let (sent, transit) = (bytes.get_u64(), bytes.get_i64());
+                Content::Times { sent, transit, wait: bytes.try_get_u32().unwrap_or(0) }
             }
             kind::RETURN_SLOTS => Content::ReturnSlots(bytes.get_u32()),
             _ => Content::Ignored,

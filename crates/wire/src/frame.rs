@@ -81,7 +81,8 @@ pub enum Content<B> {
     /// The client gives up so many slots, and withdraws its WANT_SLOTS.
     ReturnSlots(u32),
     /// Begins a write, at `sent` by its sender's clock. `transit` is about the receiver's writes, or zero.
-    Times { sent: u64, transit: i64 },
+    /// `wait` is how long the sender has the connection's bulk wait for each turn. All are in microseconds.
+    Times { sent: u64, transit: i64, wait: u32 },
     /// An optional frame from a later version.
     Ignored,
 }
@@ -194,8 +195,9 @@ impl<B> Content<B> {
             Self::CutOff(false) => kind::IN_TOUCH,
             Self::ReclaimSlots => kind::RECLAIM_SLOTS,
             Self::ReturnSlots(count) => put(kind::RETURN_SLOTS, &[&count.to_be_bytes()]),
-            Self::Times { sent, transit } => {
-                put(kind::TIMES, &[&sent.to_be_bytes(), &transit.to_be_bytes()])
+            Self::Times { sent, transit, wait } => {
+                let wait = &wait.to_be_bytes()[..if *wait == 0 { 0 } else { 4 }];
+                put(kind::TIMES, &[&sent.to_be_bytes(), &transit.to_be_bytes(), wait])
             }
             Self::Ignored => kind::FIRST_OPTIONAL,
         }

@@ -26,6 +26,9 @@ impl Pool {
 
     /// Whether a stream may only be waiting behind the bytes that its connection is carrying.
     pub(crate) fn is_queued(&self, link: &Link, place: &Place) -> bool {
+        if self.awaits_its_turn(link, place) {
+            return true;
+        }
         let Some(bytes) = link.connection.moving_bytes() else { return false };
         let is_recent = |at: Instant| at.elapsed() < LEAST_DELAY + link.connection.slack();
         if place.advanced_at().is_some_and(is_recent) {
@@ -35,6 +38,14 @@ impl Pool {
             self.links().for_each(|it| it.connection.ping());
         }
         self.has_own_queue(link)
+    }
+
+    /// Whether a transfer is only waiting for its turn on a full network, as it would at another gateway (T-72).
+    fn awaits_its_turn(&self, link: &Link, place: &Place) -> bool {
+        let is_slow = |it: &Link| it.connection.turn_wait() >= Some(LEAST_DELAY);
+        is_slow(link)
+            && place.is_within_turn()
+            && self.links().any(|other| other.gateway != link.gateway && is_slow(&other))
     }
 
     /// Whether this client's own bytes may be what delays `link`.

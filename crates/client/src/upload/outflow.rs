@@ -11,6 +11,10 @@ use crate::operation::timed_out;
 use crate::retry::Retry;
 use crate::timing::ANSWER_TIME;
 
+/// While the gateway's network is full, an upload's earlier blocks wait there, and it hears nothing of them. A wait
+/// then gets its timeout so many times again. With no bound, a disk that has hung would never fail it.
+const MOST_REPRIEVES: u8 = 5;
+
 pub(super) struct Outflow<'a> {
     pub(super) retry: &'a mut Retry,
     pub(super) place: Place,
@@ -23,13 +27,22 @@ pub(super) struct Outflow<'a> {
 impl Outflow<'_> {
     /// Waits for something that the gateway owes us. On a slow link, the queue may take longer than
     /// the timeout to drain, so this looks at it now and then.
-    pub(super) async fn wait<T, E: Into<Fault>>(
+    pub(super) fn wait<T, E: Into<Fault>>(
         &mut self,
         what: &'static str,
         future: impl Future<Output = Result<T, E>>,
+    ) -> impl Future<Output = Result<T, Fault>> {
+        self.wait_on(what, future, Place::is_network_full)
+    }
+
+    async fn wait_on<T, E: Into<Fault>>(
+        &mut self,
+        what: &'static str,
+        future: impl Future<Output = Result<T, E>>,
+        is_network_full: impl Fn(&Place) -> bool,
     ) -> Result<T, Fault> {
         let (mut future, mut since) = (pin!(future), Instant::now());
-        let mut queued = self.look(0, &mut since);
+        let (mut queued, mut reprieves) = (self.look(0, &mut since), 0..MOST_REPRIEVES);
         loop {
             let limit = self.retry.limit();
             let until = if queued > 0 { limit.min(Instant::now() + ANSWER_TIME) } else { limit };
@@ -46,8 +59,11 @@ impl Outflow<'_> {
                     }
                     return Ok(value);
                 }
-                None if Instant::now() >= self.retry.limit() => return Err(timed_out(what).into()),
-                None => {}
+                None if Instant::now() < self.retry.limit() => {}
+                None if is_network_full(&self.place) && reprieves.next().is_some() => {
+                    self.retry.allow(self.retry.timeout());
+                }
+                None => return Err(timed_out(what).into()),
             }
         }
     }
@@ -144,5 +160,20 @@ mod tests {
             assert!(outflow.wait("credit", answer_after(2 * SECOND)).await.is_ok());
         }
         assert!(outflow.wait("credit", answer_after(4 * SECOND)).await.is_err());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn t_72_a_wait_lasts_up_to_six_timeouts_while_the_gateways_network_is_full() {
+        for (full_for, lasts) in [(0, 3), (7, 9), (100, 18)] {
+            let began = Instant::now();
+            let retry = &mut Retry::new(Limits { timeout: 3 * SECOND, deadline: None });
+            let mut outflow =
+                Outflow { retry, place: Place::default(), queued_to: 0, gone: &mut 0 };
+            let is_full = |_: &Place| began.elapsed() < full_for * SECOND;
+            assert!(
+                outflow.wait_on("credit", pending::<Result<(), Fault>>(), is_full).await.is_err()
+            );
+            assert_eq!(began.elapsed(), lasts * SECOND);
+        }
     }
 }

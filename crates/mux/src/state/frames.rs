@@ -48,7 +48,10 @@ impl State {
                         self.ping(now);
                     }
                 }
-                &Content::Times { sent, transit } => self.times.on_frame(sent, transit),
+                &Content::Times { sent, transit, wait } => {
+                    self.times.on_frame(sent, transit);
+                    self.flow.on_turn_wait(Duration::from_micros(wait.into()), now);
+                }
                 &Content::Pong(number) => self.pace.iter_mut().for_each(|it| it.on_pong(number)),
                 _ => {}
             }
@@ -198,7 +201,10 @@ impl State {
         };
         let (streams, slack) = (self.streams.len(), self.liveness.slack());
         for (&id, entry) in &mut self.streams {
-            let moved_at = self.flow.received_within_turn(entry.served_at, streams);
+            let moved_at = self
+                .flow
+                .received_at
+                .filter(|_| self.flow.is_within_turn(entry.served_at, streams));
             if is_patient && moved_at.is_some_and(|at| Flow::is_recent(at, slack, now))
                 || self.wire.kept_waiting(id) > 0
             {
@@ -307,7 +313,8 @@ impl State {
                 _ => {}
             }
             if batch.is_empty()
-                && let Some(times) = self.times.frame()
+                && let Some(times) =
+                    self.times.frame(self.pace.as_ref().map_or(0, |it| it.turn_wait()))
             {
                 batch.push(Frame::connection(times));
             }

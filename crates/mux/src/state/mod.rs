@@ -26,6 +26,7 @@ mod times;
 use std::mem;
 use std::sync::Arc;
 use std::task::Waker;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_wire::policy::WindowController;
@@ -247,6 +248,10 @@ impl State {
     /// The bytes of its last second or two, if its blocks are moving now.
     pub(crate) fn moving_bytes(&self, now: Instant) -> Option<u64> {
         self.flow.recent_bytes(self.liveness.slack(), now).filter(|_| self.liveness.is_talking(now))
+    }
+
+    pub(crate) fn turn_wait(&self) -> Option<Duration> {
+        self.flow.turn_wait(Instant::now())
     }
 
     /// See [`Connection::give_up`](crate::Connection::give_up).

@@ -42,11 +42,17 @@ impl Pace {
 
     pub(crate) fn on_kernel(&mut self, figures: Option<Figures>) {
         self.pacer.on_kernel(figures.map(Figures::round_trips), self.now);
+        figures.inspect(|it| self.pacer.on_packets(it.segment_bytes, it.losses, self.now));
     }
 
     pub(crate) fn is_delaying(&self) -> bool {
         let now = self.clock.now();
         self.pacer.is_delaying(Out, now) || self.pacer.is_delaying(In, now)
+    }
+
+    /// As TIMES has it.
+    pub(super) fn turn_wait(&self) -> u32 {
+        self.pacer.turn_wait(self.now).map_or(0, |it| ((it * 1e6) as u32).max(1))
     }
 
     pub(super) fn credit_bounds(&self) -> Option<(u32, u32)> {

@@ -262,9 +262,12 @@ impl StreamState<'_> {
         if self.queued() > 0 {
             return self.flow.sent_at.filter(|_| self.wire.credit(self.id) > 0);
         }
+        self.flow.received_at.filter(|_| self.is_within_turn())
+    }
+
+    pub(crate) fn is_within_turn(&self) -> bool {
         let is_expecting = self.entry.has_begun && self.entry.receiver.is_some();
-        let moved_at = self.flow.received_within_turn(self.entry.served_at, self.neighbours);
-        moved_at.filter(|_| is_expecting)
+        is_expecting && self.flow.is_within_turn(self.entry.served_at, self.neighbours)
     }
 
     /// How many more blocks are worth having ready, beyond `promised`. `ahead` of them may be

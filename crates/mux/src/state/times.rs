@@ -58,10 +58,13 @@ impl Times {
     }
 
     /// The frame with which a write begins.
-    pub(super) fn frame<B>(&mut self) -> Option<Content<B>> {
+    pub(super) fn frame<B>(&mut self, wait: u32) -> Option<Content<B>> {
         let transit = mem::take(&mut self.to_report).map_or(0, |it| if it == 0 { 1 } else { it });
-        (self.stage == Stage::On)
-            .then(|| Content::Times { sent: micros(SystemTime::now()), transit })
+        (self.stage == Stage::On).then(|| Content::Times {
+            sent: micros(SystemTime::now()),
+            transit,
+            wait,
+        })
     }
 }
 

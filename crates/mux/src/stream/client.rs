@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::Stream;
 use crate::Error;
-use crate::state::Shared;
+use crate::state::{Shared, State};
 
 /// A request, as its client holds it. The client sends blocks and an [`end`](Self::end) mark, and
 /// receives an optional [`head`](Self::head), blocks and an [`answer`](Self::answer).
@@ -88,6 +88,17 @@ impl Place {
     /// The same, even in a queue that has only just formed.
     pub fn advanced_at(&self) -> Option<Instant> {
         self.0.upgrade()?.with(|state| state.stream(self.1)?.turn_came_nearer_at())
+    }
+
+    /// Whether the answer has begun, and so few blocks have come for others that its next may be behind them.
+    pub fn is_within_turn(&self) -> bool {
+        let ask = |state: &mut State| state.stream(self.1).is_some_and(|it| it.is_within_turn());
+        self.0.upgrade().is_some_and(|shared| shared.with(ask))
+    }
+
+    /// Whether the server says that it holds bulk back, on this connection or beyond it (T-72).
+    pub fn is_network_full(&self) -> bool {
+        self.0.upgrade().is_some_and(|shared| shared.with(|state| state.turn_wait().is_some()))
     }
 
     /// How many of the stream's blocks have yet to leave.

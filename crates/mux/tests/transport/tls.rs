@@ -91,6 +91,33 @@ async fn a_client_passes_over_tickets_and_follows_a_key_update() {
 }
 
 #[tokio::test]
+async fn t_72_a_client_believes_a_servers_wait_up_to_the_longest_turn() {
+    let peer = Peer::start(64 * MIB, Config::default()).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let server = async {
+        let tcp = listener.accept().await.unwrap().0;
+        let mut tls = TlsAcceptor::from(peer.tls.clone()).accept(tcp).await.unwrap();
+        tls.write_all(&encode([(0, Content::Welcome("hi".into()))])).await.unwrap();
+        tls
+    };
+    let dialer = peer.dialer(&Budget::new(64 * MIB), Config::default());
+    let client = async { dialer.dial(&address, "test", "farm".into()).await.unwrap().0 };
+    let (mut tls, client) = within(async { tokio::join!(server, client) }).await;
+    assert_eq!(client.turn_wait(), None);
+    for (wait, millis) in [(600_000, 600), (u32::MAX, 2000)] {
+        within(async {
+            while client.turn_wait().map(|it| it.as_millis()) != Some(millis) {
+                let times = encode([(0, Content::Times { sent: 1, transit: 0, wait })]);
+                tls.write_all(&times).await.unwrap();
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+        })
+        .await;
+    }
+}
+
+#[tokio::test]
 async fn a_refused_certificate_is_an_alert_that_the_other_end_can_read() {
     let [peer, other] = [(); 2].map(|()| Peer::start(64 * MIB, Config::default()));
     let (peer, other) = (peer.await, other.await);

@@ -53,7 +53,9 @@ fn describe(frame: &Frame) -> Value {
         Content::GoAway { last, code, payload } => {
             json!({ "last": last.0, "code": code.0, "bytes": hex(payload) })
         }
-        Content::Times { sent, transit } => json!({ "sent": sent, "transit": transit }),
+        Content::Times { sent, transit, wait } => {
+            json!({ "sent": sent, "transit": transit, "wait": wait })
+        }
         Content::ReturnSlots(count) => json!({ "count": count }),
         Content::Reclaim | Content::ReclaimSlots | Content::CutOff(_) | Content::Ignored => {
             json!({})

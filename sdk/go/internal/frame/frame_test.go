@@ -20,7 +20,7 @@ type vector struct {
 		Stream                                                          uint32
 		Last, Count, Number, Limit, Drawn, Checksum, Granted, Forfeited uint64
 		Transit                                                         int64
-		Code, Credit, Blocks, Sent                                      uint64
+		Code, Credit, Blocks, Sent, Wait                                uint64
 		ConnectionGranted                                               uint64 `json:"connection_granted"`
 		ConnectionForfeited                                             uint64 `json:"connection_forfeited"`
 	}
@@ -56,6 +56,9 @@ func TestTheSharedVectors(t *testing.T) {
 			a = want.Code
 		} else {
 			b += want.Code
+		}
+		if want.Wait > 0 {
+			want.Bytes = hex.EncodeToString(appendUint(nil, want.Wait, 4))
 		}
 		f, err := parse(v.raw())
 		if err != nil || f.Type.String() != want.Type || f.Stream != want.Stream || f.A != a || f.B != b {

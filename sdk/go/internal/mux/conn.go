@@ -163,6 +163,8 @@ type State struct {
 	IsHeard bool
 	// Slack is how long the link itself may keep the gateway from being heard.
 	Slack time.Duration
+	// TurnWait is how long its bulk waits for each turn, or 0 unless the gateway's network is full.
+	TurnWait time.Duration
 }
 
 // State describes the connection as it is now.
@@ -183,6 +185,7 @@ func (c *Conn) State() State {
 		MovingBytes:   c.flow.movingBytes(),
 		IsHeard:       c.flow.isHeard(),
 		Slack:         c.flow.slack(),
+		TurnWait:      c.flow.turnWait(),
 	}
 }
 

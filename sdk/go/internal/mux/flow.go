@@ -1,6 +1,9 @@
 package mux
 
-import "time"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // These numbers are those of crates/mux/src/state/{flow,liveness}.rs and crates/wire/src/schedule.rs,
 // which say what each trades.
@@ -10,6 +13,7 @@ const (
 	talksWithin     = 150 * time.Millisecond
 	slackRoundTrips = 4
 	longestSample   = 2 * time.Second
+	longestTurnWait = 2 * time.Second
 	maxAhead        = 32
 	bulkQuantum     = 8
 )
@@ -22,6 +26,26 @@ type flow struct {
 	bytes, earlierBytes         int           // either way: since periodAt, and in the period before
 	usualRoundTrip              time.Duration // with the queues that the pings met
 	periodAt                    time.Time
+	wait                        time.Duration // for each turn, as the gateway said at waitAt
+	waitAt                      time.Time
+}
+
+// onTurnWait takes the bytes of a TIMES that follow its transit.
+func (f *flow) onTurnWait(bytes []byte) {
+	if len(bytes) < 4 {
+		return
+	}
+	if micros := binary.BigEndian.Uint32(bytes); micros > 0 {
+		f.wait, f.waitAt = time.Duration(micros)*time.Microsecond, time.Now()
+	}
+}
+
+// turnWait is 0 unless the gateway has lately said that its network is full (T-72).
+func (f *flow) turnWait() time.Duration {
+	if time.Since(f.waitAt) >= flowPeriod+longestTurnWait {
+		return 0
+	}
+	return f.wait
 }
 
 func (f *flow) count(bytes int, now time.Time) {

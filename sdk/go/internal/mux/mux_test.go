@@ -265,3 +265,25 @@ func TestO167AClientThatQuitsCancelsItsStreams(t *testing.T) {
 		p.expect(frame.GoAway, 0, 0, codeOK)
 	})
 }
+
+func TestT72AnUploadWaitsLongerWhileItsGatewaysNetworkIsFull(t *testing.T) {
+	for wait, timeouts := range map[string]time.Duration{"": 1, "\x00\x00\x00\x01": 6} {
+		withPeer(t, func(p peer) {
+			go io.Copy(io.Discard, p.Conn)
+			p.say(frame.Slots, 0, 1, 0, "")
+			s, began := p.client.Open(p.Context(), Opening{IsUpload: true, Clock: NewClock(2 * time.Second)}), time.Now()
+			go s.Head()
+			for waits := true; waits; {
+				p.say(frame.Times, 0, 1, 0, wait)
+				select {
+				case <-s.Done():
+					waits = false
+				case <-time.After(time.Second):
+				}
+			}
+			if took := time.Since(began); took != timeouts*2*time.Second {
+				t.Errorf("it waited %v beside %q", took, wait)
+			}
+		})
+	}
+}

@@ -98,6 +98,13 @@ func (s *Stream) WaitsItsTurn(within time.Duration) bool {
 	return time.Since(movedAt) < within+s.conn.flow.slack()
 }
 
+// IsWithinTurn reports whether the answer has begun, and its next block may only be behind those of others.
+func (s *Stream) IsWithinTurn() bool {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.hasBegun() && s.awaitsTurn()
+}
+
 // HasCreditOut reports whether the gateway may send a block.
 func (s *Stream) HasCreditOut() bool {
 	s.conn.mu.Lock()

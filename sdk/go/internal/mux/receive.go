@@ -80,6 +80,7 @@ func (c *Conn) onControl(f frame.Frame) error {
 	}
 	if f.Type == frame.Times {
 		c.times.onFrame(f)
+		c.flow.onTurnWait(f.Bytes)
 	}
 	if f.Type >= frame.Optional {
 		return nil // T-7

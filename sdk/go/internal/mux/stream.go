@@ -418,12 +418,15 @@ func (s *Stream) release(pages int) {
 	}
 }
 
+// mostReprieves is how often an upload's wait gets its timeout again while the gateway's network is full (T-72).
+const mostReprieves = 5
+
 // await waits, without the lock, until ready or the end of the stream. The time does not run out
 // while the stream moves, or waits its turn behind others that do.
 func (s *Stream) await(ready func() bool) {
 	s.waitingSince = time.Now()
 	defer func() { s.waitingSince = time.Time{} }()
-	for since := s.waitingSince; !s.ended && !ready(); {
+	for since, reprieves := s.waitingSince, 0; !s.ended && !ready(); {
 		s.conn.mu.Unlock()
 		s.race.sleep(s.changed, s.clock.Limit())
 		s.conn.mu.Lock()
@@ -435,6 +438,9 @@ func (s *Stream) await(ready func() bool) {
 		case time.Now().Before(s.clock.Limit()) || (ready() && !s.race.isInterrupted):
 		case s.id == 0:
 			s.cancel(ErrNoSlot, codeCancelled)
+		case s.isUpload && !s.small && s.conn.flow.turnWait() > 0 && reprieves < mostReprieves:
+			reprieves++
+			s.clock.Allow(s.clock.Timeout)
 		default:
 			s.cancel(ErrStalled, codeCancelled)
 		}

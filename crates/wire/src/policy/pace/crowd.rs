@@ -5,8 +5,8 @@
 //! queue by chance. So they take turns in one window: tenants in a ring, and each tenant's in order.
 
 use std::collections::VecDeque;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
@@ -20,14 +20,29 @@ const DISTANCES: [f64; 3] = [0.003, 0.012, 0.048];
 /// How many of its own blocks a crowd keeps in the queue at least. Fewer leave the link idle more often.
 const OWN_BLOCKS: f64 = 0.5;
 
-/// The most blocks in one turn, which fill one write.
-pub(super) const LONGEST_TURN: u32 = 16;
+/// So many samples of a long queue, from any connections, within so long, show that it stands.
+const WITNESSES: (u32, f64) = (8, 0.2);
 
 /// All of one process's shared windows.
 #[derive(Clone, Debug, Default)]
-pub struct Crowds(Arc<[[Mutex<Crowd>; DISTANCES.len() + 1]; 2]>);
+pub struct Crowds(Arc<Process>);
+
+#[derive(Debug, Default)]
+struct Process {
+    crowds: [[Mutex<Crowd>; DISTANCES.len() + 1]; 2],
+    /// The bits of the time at which bulk last moved that had had to wait.
+    delayed_at: AtomicU64,
+}
 
 impl Crowds {
+    pub(super) fn on_delayed(&self, now: f64) {
+        self.0.delayed_at.store(now.to_bits(), Relaxed);
+    }
+
+    pub(super) fn delayed_at(&self) -> f64 {
+        f64::from_bits(self.0.delayed_at.load(Relaxed))
+    }
+
     /// The figures of one direction.
     pub fn report(&self, direction: Direction, now: f64) -> PaceReport {
         let mut report = PaceReport::default();
@@ -47,7 +62,7 @@ impl Crowds {
     }
 
     pub(super) fn lock(&self, direction: Direction, class: usize) -> MutexGuard<'_, Crowd> {
-        self.0[direction as usize][class].lock().unwrap_or_else(PoisonError::into_inner)
+        self.0.crowds[direction as usize][class].lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -56,6 +71,7 @@ impl Crowds {
 pub(super) struct Ticket {
     tenant: u64,
     wanted: u32,
+    least: u32,
     /// Zero until its turn has come. The crowd's lock guards it.
     given: AtomicU32,
     waker: Waker,
@@ -73,8 +89,12 @@ pub(super) struct Crowd {
     /// All that it has given turns for.
     blocks: u64,
     lines: VecDeque<VecDeque<Arc<Ticket>>>,
+    /// The usual wait for a turn.
+    pub(super) wait: f64,
     /// When a connection last came with a queue that it had found by itself.
     alarmed_at: f64,
+    /// How many samples of a long queue free connections have had, and since when.
+    witnesses: (u32, f64),
     /// When the next turn may begin, so that a wide window's do not come in clumps.
     next_at: f64,
 }
@@ -85,7 +105,9 @@ impl Default for Crowd {
             lane: Lane::new(0.0, 0.001, Reserve::new(OWN_BLOCKS), 0.0),
             blocks: 0,
             lines: VecDeque::new(),
+            wait: 0.0,
             alarmed_at: 0.0,
+            witnesses: (0, 0.0),
             next_at: 0.0,
         }
     }
@@ -100,6 +122,13 @@ impl Crowd {
     /// The same of a longer time, by which a connection goes that knows nothing of its own path.
     pub(super) fn was_pressed(&self, now: f64) -> bool {
         self.is_pressed(now) || now - self.lane.queued_at < CALM_FOR
+    }
+
+    /// A free connection has met a long queue once. Returns whether others have too.
+    pub(super) fn confirms_queue(&mut self, now: f64) -> bool {
+        let (count, since) = self.witnesses;
+        self.witnesses = if now - since < WITNESSES.1 { (count + 1, since) } else { (1, now) };
+        self.is_pressed(now) || self.witnesses.0 >= WITNESSES.0
     }
 
     /// Makes room for a connection that has been moving a `window` in each `round`.
@@ -138,27 +167,31 @@ impl Crowd {
         if self.lane.window > WIDE { 0.9 * self.lane.round / self.lane.window } else { 0.0 }
     }
 
-    /// A quarter of the window, or what it lets go in 2 ms.
-    fn turn(&self) -> u32 {
-        let blocks = (self.lane.window / 4.0).min(0.002 / self.spacing());
-        (blocks as u32).clamp(1, LONGEST_TURN)
+    /// No more than its window lets go in 2 ms, unless that is under the `least` that is worth a turn.
+    fn turn(&self, least: u32) -> u32 {
+        self.lane.turn(least).min(((0.002 / self.spacing()) as u32).max(least))
     }
 
     /// Gives leave for up to `wanted` blocks at once, or else a place in the line.
     pub(super) fn ask(
         &mut self,
-        (tenant, wanted): (u64, u32),
+        (tenant, wanted, least): (u64, u32, u32),
         waker: &Waker,
         now: f64,
     ) -> Result<u32, Arc<Ticket>> {
-        if self.lines.is_empty() && self.lane.has_room_for(self.turn().min(wanted)) {
-            let given = wanted.min(self.lane.room()).min(self.turn().max(WIDE as u32 / 4));
+        if self.lines.is_empty() && self.lane.has_room_for(self.turn(least).min(wanted)) {
+            let given = wanted.min(self.lane.room()).min(self.turn(least).max(WIDE as u32 / 4));
             self.lane.flight += given;
             return Ok(given);
         }
         self.lane.on_limited(now);
-        let ticket =
-            Arc::new(Ticket { tenant, wanted, given: AtomicU32::new(0), waker: waker.clone() });
+        let ticket = Arc::new(Ticket {
+            tenant,
+            wanted,
+            least,
+            given: AtomicU32::new(0),
+            waker: waker.clone(),
+        });
         match self.lines.iter_mut().find(|line| line[0].tenant == tenant) {
             Some(line) => line.push_back(ticket.clone()),
             None => self.lines.push_back([ticket.clone()].into()),
@@ -193,8 +226,8 @@ impl Crowd {
     /// So many blocks count no more. Those whose turn that brings are added to `woken`.
     pub(super) fn free(&mut self, blocks: u32, woken: &mut Vec<Waker>) {
         self.lane.flight -= blocks;
-        let turn = self.turn();
-        while self.lane.has_room_for(turn)
+        while let Some(turn) = self.lines.front().map(|line| self.turn(line[0].least))
+            && self.lane.has_room_for(turn)
             && let Some(mut line) = self.lines.pop_front()
             && let Some(ticket) = line.pop_front()
         {

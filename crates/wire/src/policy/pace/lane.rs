@@ -10,6 +10,9 @@ use super::reserve::{Reserve, Standing};
 /// The most that a window ever is, in blocks. The least is one, so bulk always moves.
 pub(super) const WIDEST: f64 = 8192.0;
 
+/// The most blocks in one turn, which fill one write.
+pub(super) const LONGEST_TURN: u32 = 16;
+
 /// A window over this goes by the least of its last delays, since it has many and some are spikes.
 pub(super) const WIDE: f64 = 8.0;
 
@@ -132,6 +135,12 @@ impl Lane {
         window.saturating_sub(self.flight)
     }
 
+    /// A quarter of the window, or up to half if it takes that to make the `least` that is worth a turn.
+    pub(super) fn turn(&self, least: u32) -> u32 {
+        let window = self.window as u32;
+        (window / 4).max(least.min(window / 2)).clamp(1, LONGEST_TURN)
+    }
+
     /// Whether a turn of so many blocks fits, or else the whole window is free.
     pub(super) fn has_room_for(&self, blocks: u32) -> bool {
         self.room() >= blocks || self.flight == 0
@@ -225,7 +234,10 @@ impl Lane {
             if least <= standing {
                 self.foreign = 0.0;
             }
-            let length = (2.5 * (base + self.level.max(delay)) + 0.01).min(LONGEST_PAUSE);
+            // Our own blocks must have left the sockets too, or they would pass for somebody else's.
+            let drains_in = if least > standing { self.round } else { 0.0 };
+            let length =
+                (2.5 * (base + self.level.max(delay)).max(drains_in) + 0.01).min(LONGEST_PAUSE);
             let until = period as f64 * PAUSE_EVERY + length;
             let is_cheap = length < PAUSE_EVERY / 100.0 || period.is_multiple_of(ROUTINE_PAUSE);
             let is_routine = is_cheap && self.level > target(base) / 2.0;

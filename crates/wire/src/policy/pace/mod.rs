@@ -12,22 +12,34 @@ mod reserve;
 mod terms;
 mod way;
 
+use std::mem;
 use std::task::Waker;
 
 pub use self::crowd::Crowds;
 use self::gauge::Gauge;
-use self::lane::{WIDE, target};
+use self::lane::{LONGEST_TURN, WIDE, target};
 pub use self::terms::{Direction, Mark, PaceReport};
 use self::way::{Setting, Way};
+use crate::BLOCK_SIZE;
 
 /// A queue counts as standing once it has been this much over the target, for so long and so many samples.
 const STANDING: (f64, f64, u32) = (0.0008, 0.02, 4);
 
-/// A connection that has had no sample for this long knows nothing of its path, and goes by the crowd's.
+/// A connection that has not found its path clear for this long goes by the crowd's, at which it looks so often.
 const STALE_AFTER: f64 = 2.0;
+const LOOK_EVERY: f64 = 0.01;
+
+/// Behind a longer queue than this, one connection's samples come too slowly to wait for several.
+const LONG_QUEUE: f64 = 0.02;
 
 /// While bulk moves freely, the peer is pinged if there has been no sample for this long.
 const PROBE_AFTER: f64 = 0.02;
+
+/// A turn fills so many packets at least, since it brings a ping, its answer and their acknowledgements.
+const PACKETS_IN_TURN: usize = 4;
+
+/// For how long a lost packet explains that the peer answers late.
+const LOSSY_FOR: f64 = 1.0;
 
 /// For how long a wait here explains that something is late.
 const LATELY: f64 = 0.5;
@@ -39,6 +51,9 @@ const KERNEL_EVERY: f64 = 0.01;
 #[derive(Clone, Copy, Debug, Default)]
 struct Watch {
     sampled_at: f64,
+    /// When it last had a sample that gave no reason to begin pacing, and when it last looked at the crowd.
+    clear_at: f64,
+    looked_at: f64,
     moved_at: f64,
     held_at: f64,
     /// Since when every sample has shown a queue, how many have, and how many blocks have moved.
@@ -55,14 +70,28 @@ pub struct Pacer {
     ways: [Option<Box<Way>>; 2],
     pinged_at: f64,
     kernel_at: f64,
+    least_turn: u32,
+    /// TCP's count, and when it last changed.
+    losses: (u32, f64),
     woken: Vec<Waker>,
 }
 
 impl Pacer {
     /// For a connection that takes its turns among those of `tenant`.
     pub fn new(crowds: Crowds, tenant: u64) -> Self {
-        let (gauge, watches, ways, pinged_at, kernel_at, woken) = Default::default();
-        Self { crowds, tenant, gauge, watches, ways, pinged_at, kernel_at, woken }
+        let (gauge, watches, ways, pinged_at, kernel_at, losses, woken) = Default::default();
+        Self {
+            crowds,
+            tenant,
+            gauge,
+            watches,
+            ways,
+            pinged_at,
+            kernel_at,
+            least_turn: 1,
+            losses,
+            woken,
+        }
     }
 
     /// Whether bulk needs leave to move that way.
@@ -90,8 +119,12 @@ impl Pacer {
     /// worth asking again when a frame has come, when `waker` is woken, or when it is [`due`](Self::due).
     pub fn ask(&mut self, direction: Direction, waker: &Waker, now: f64) -> Option<u32> {
         let (way, watch, mut at) = self.parts(direction, now);
-        if way.is_none() && now - watch.sampled_at > STALE_AFTER {
-            watch.sampled_at = now;
+        if way.is_none() && now - watch.clear_at > STALE_AFTER && now - watch.looked_at > LOOK_EVERY
+        {
+            watch.looked_at = now;
+            if now - watch.sampled_at > STALE_AFTER {
+                watch.sampled_at = now;
+            }
             if at.crowds.lock(direction, Crowds::class_of(at.base)).was_pressed(now) {
                 *way = Some(Box::new(Way::new(direction, 0.0, None, &at)));
             }
@@ -127,6 +160,9 @@ impl Pacer {
         let (way, watch, at) = self.parts(direction, now);
         way.iter_mut().for_each(|way| way.on_moved(blocks, &at));
         watch.moved_at = now;
+        if now - watch.held_at < LATELY {
+            at.crowds.on_delayed(now);
+        }
         watch.queue.iter_mut().for_each(|it| it.2 = it.2.saturating_add(blocks));
         now - watch.sampled_at.max(self.pinged_at) > PROBE_AFTER && !self.is_holding(direction)
     }
@@ -197,6 +233,21 @@ impl Pacer {
         self.kernel_at = now;
     }
 
+    /// The most bytes that one packet carries, and a count that changes when any is lost.
+    pub fn on_packets(&mut self, bytes: usize, losses: u32, now: f64) {
+        let blocks = PACKETS_IN_TURN * bytes / BLOCK_SIZE;
+        self.least_turn = blocks.clamp(1, LONGEST_TURN as usize) as u32;
+        if mem::replace(&mut self.losses.0, losses) != losses {
+            self.losses.1 = now;
+        }
+    }
+
+    /// The seconds for which its bulk must now wait for each turn, unless none of the process's has waited lately.
+    pub fn turn_wait(&self, now: f64) -> Option<f64> {
+        let waits = self.ways.iter().flatten().map(|way| way.turn_wait(now));
+        (now - self.crowds.delayed_at() < LATELY).then(|| waits.fold(0.0, f64::max))
+    }
+
     /// A ping is leaving, for whatever reason.
     pub fn on_ping(&mut self, number: u64, now: f64) {
         self.gauge.on_ping(number, now);
@@ -221,7 +272,7 @@ impl Pacer {
             let (by_kernel, both) = (self.gauge.kernel_delay(), self.gauge.both());
             let (way, watch, at) = self.parts(direction, now);
             if let Some(way) = way {
-                watch.sampled_at = now;
+                (watch.sampled_at, watch.clear_at) = (now, now);
                 way.on_delay(delay, both, by_kernel);
                 continue;
             }
@@ -231,16 +282,20 @@ impl Pacer {
             if is_moving {
                 watch.sampled_at = now;
             }
-            let is_pressed =
-                || at.crowds.lock(direction, Crowds::class_of(at.base)).is_pressed(now);
-            if !is_moving || delay < target(at.base) || delay < least && !is_pressed() {
+            let crowd = || at.crowds.lock(direction, Crowds::class_of(at.base));
+            if !is_moving || delay < target(at.base) || delay < least && !crowd().is_pressed(now) {
                 watch.queue = None;
+                watch.clear_at = if is_moving { now } else { watch.clear_at };
                 continue;
             }
             let (since, count, blocks) = watch.queue.get_or_insert((now, 0, 0));
             *count += 1;
+            let is_long = delay > LONG_QUEUE.max(at.base) && by_kernel >= least;
             let is_standing = now - *since >= span.max(at.base) && by_kernel >= least;
-            if *count >= samples && (is_standing || by_kernel >= target(at.base) && is_pressed()) {
+            if is_long && crowd().confirms_queue(now)
+                || *count >= samples
+                    && (is_standing || by_kernel >= target(at.base) && crowd().is_pressed(now))
+            {
                 let rate = f64::from(*blocks) / (now - *since).max(span);
                 let window = rate * (at.base + target(at.base));
                 (*way, watch.queue) = (
@@ -256,8 +311,17 @@ impl Pacer {
         direction: Direction,
         now: f64,
     ) -> (&mut Option<Box<Way>>, &mut Watch, Setting<'_>) {
-        let Self { crowds, tenant, gauge, watches, ways, woken, .. } = self;
-        let setting = Setting { crowds, tenant: *tenant, base: gauge.base(), woken, now };
+        let Self { crowds, tenant, gauge, watches, ways, least_turn, losses, woken, .. } = self;
+        let is_lossy = now - losses.1 < LOSSY_FOR;
+        let setting = Setting {
+            crowds,
+            tenant: *tenant,
+            base: gauge.base(),
+            least_turn: *least_turn,
+            is_lossy,
+            woken,
+            now,
+        };
         (&mut ways[direction as usize], &mut watches[direction as usize], setting)
     }
 }

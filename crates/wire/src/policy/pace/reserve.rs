@@ -18,7 +18,7 @@ const SHRINKING: [f64; 2] = [1.0, 0.1];
 const USUAL_BLOCKS: f64 = 30.0;
 
 /// The queue that is called for by each second of the hosts' own time, of the floor, and of software on the path.
-const FOR_NOISE: [f64; 3] = [0.4, 2.0, 14.0];
+const FOR_NOISE: [f64; 3] = [0.4, 2.0, 7.0];
 
 /// The most seconds for which one sample stands, and the most of it that is put down to the hosts.
 const LONGEST_GAP: f64 = 0.05;
@@ -26,6 +26,9 @@ const LONGEST_STALL: f64 = 0.02;
 
 /// On a path longer than this it changes more slowly, since the window does.
 const SHORT_PATH: f64 = 0.02;
+
+/// After so long, a connection's earlier delays are of another queue. Among thousands, each has a turn that seldom.
+const USUAL_FOR: f64 = 0.2;
 
 /// The mean of one connection's recent delays: in its own direction, and in both together.
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,7 +40,8 @@ impl Usual {
     pub(super) fn compare(&mut self, new: [f64; 2], seconds: f64, round: f64) -> (f64, f64) {
         let (old, weight) = (self.0.unwrap_or(new), (seconds / (0.03 + 2.0 * round)).min(0.25));
         self.0 = Some([0, 1].map(|n| old[n] + (new[n] - old[n]) * weight));
-        (old[0], (old[0] - new[0]).min(old[1] - new[1]))
+        let is_fresh = seconds < USUAL_FOR + 2.0 * round;
+        (old[0], if is_fresh { (old[0] - new[0]).min(old[1] - new[1]) } else { 0.0 })
     }
 }
 
@@ -83,7 +87,7 @@ impl Reserve {
         let for_noise: f64 = noises.iter().zip(FOR_NOISE).map(|(noise, times)| noise * times).sum();
         let excess = it.level / (least_target(base) - 0.0001 + for_noise);
         // A large reserve grows more slowly and shrinks faster, so those that share a queue become alike.
-        let growth = GROWTH * self.dryness(sample, &it) / (self.blocks + 2.0).cbrt();
+        let growth = GROWTH * self.dryness(sample, &it) / self.blocks.powf(0.4);
         let shrinking = SHRINKING[usize::from(!it.is_backed_up)]
             + excess * excess * (self.blocks / USUAL_BLOCKS).cbrt();
         let seconds = it.gap.min(LONGEST_GAP) * (SHORT_PATH / base).min(1.0);

@@ -5,7 +5,7 @@ use std::mem;
 use std::sync::Arc;
 use std::task::Waker;
 
-use super::crowd::{Crowd, Crowds, LONGEST_TURN, Ticket};
+use super::crowd::{Crowd, Crowds, Ticket};
 use super::lane::{CALM_FOR, Lane, Sample, WIDE, WIDEST, target};
 use super::reserve::{Reserve, Usual};
 use super::{Direction, Mark};
@@ -29,6 +29,9 @@ pub(super) struct Setting<'a> {
     pub(super) crowds: &'a Crowds,
     pub(super) tenant: u64,
     pub(super) base: f64,
+    /// The fewest blocks that are worth a turn.
+    pub(super) least_turn: u32,
+    pub(super) is_lossy: bool,
     pub(super) woken: &'a mut Vec<Waker>,
     pub(super) now: f64,
 }
@@ -71,13 +74,17 @@ pub(super) struct Way {
     /// The usual delay of this connection, and of the crowd at the same moments.
     levels: Option<(f64, f64)>,
     ticket: Option<(Arc<Ticket>, f64)>,
+    /// The latest wait for a turn that it knows of, and when it learnt that.
+    waited: (f64, f64),
     /// How many blocks may go now, and how many of those count in the crowd's window.
     leave: (u32, u32),
     flights: VecDeque<Flight>,
     /// See [`Crowd::patience`].
     patience: f64,
-    /// No block goes before this, so that a wide window does not leave all at once.
+    /// No block goes before the first, and no turn is asked for before the second. So a wide window does not leave
+    /// all at once.
     next_at: f64,
+    rests_until: f64,
     is_early: bool,
     /// It has waited for [`LONGEST_WAIT`].
     is_overdue: bool,
@@ -110,10 +117,12 @@ impl Way {
             trial_ends_at: at.now + 0.2 + 10.0 * round,
             levels: None,
             ticket: None,
+            waited: (0.0, 0.0),
             leave: (0, 0),
             flights: VecDeque::new(),
             patience: crowd.patience(at.base),
             next_at: 0.0,
+            rests_until: 0.0,
             is_early: false,
             is_overdue: false,
         }
@@ -146,9 +155,12 @@ impl Way {
 
     /// How many blocks may go now. If none, `waker` is woken for its turn, or [`due`](Self::due) says when.
     pub(super) fn ask(&mut self, waker: &Waker, at: &mut Setting<'_>) -> u32 {
-        let given = self.ticket.take_if(|it| it.0.given() > 0).map_or(0, |it| it.0.given());
-        if given > 0 {
-            self.take_turn(given, &mut at.crowds.lock(self.direction, self.class), at.now);
+        if let Some((ticket, since)) = self.ticket.take_if(|it| it.0.given() > 0) {
+            self.take_turn(
+                (ticket.given(), since),
+                &mut at.crowds.lock(self.direction, self.class),
+                at.now,
+            );
         }
         self.stop_waiting_if_overdue(at);
         self.leave.0 += u32::from(mem::take(&mut self.is_overdue));
@@ -159,32 +171,36 @@ impl Way {
         if self.is_early { 0 } else { self.leave.0 }
     }
 
-    fn take_turn(&mut self, blocks: u32, crowd: &mut Crowd, now: f64) {
+    fn take_turn(&mut self, (blocks, asked_at): (u32, f64), crowd: &mut Crowd, now: f64) {
+        crowd.wait += (now - asked_at - crowd.wait) / 8.0;
+        self.waited = (now - asked_at, now);
         (self.leave, self.next_at) = ((blocks, blocks), self.next_at.max(crowd.book(blocks, now)));
     }
 
     fn stop_waiting_if_overdue(&mut self, at: &mut Setting<'_>) {
         if let Some((ticket, _)) = self.ticket.take_if(|it| at.now >= it.1 + LONGEST_WAIT) {
             at.crowds.lock(self.direction, self.class).withdraw(&ticket, at.woken);
-            self.is_overdue = true;
+            (self.is_overdue, self.waited) = (true, (LONGEST_WAIT, at.now));
         }
     }
 
     fn ask_afresh(&mut self, waker: &Waker, at: &Setting<'_>) {
         // Each turn costs a write and a wake-up at both ends, however few its blocks.
-        let turn = ((self.lane.window / 4.0) as u32).clamp(1, LONGEST_TURN);
+        let turn = self.lane.turn(at.least_turn);
         let room = if self.lane.has_room_for(turn) { self.lane.room() } else { 0 };
+        self.next_at = self.next_at.max(self.rests_until);
         self.is_early = room > 0 && at.now < self.next_at;
         if room == 0 || self.is_early {
             return self.lane.on_limited(at.now);
         }
-        let spaced = (at.now + 0.002 - self.next_at.max(at.now)) / self.spacing();
-        let room = room.min(spaced as u32).max(1);
+        let room = room.min(((0.002 / self.spacing()) as u32).max(at.least_turn));
         if self.is_member {
             let mut crowd = at.crowds.lock(self.direction, self.class);
-            match crowd.ask((at.tenant, room), waker, at.now) {
-                Ok(given) => self.take_turn(given, &mut crowd, at.now),
-                Err(ticket) => self.ticket = Some((ticket, at.now)),
+            match crowd.ask((at.tenant, room, at.least_turn), waker, at.now) {
+                Ok(given) => self.take_turn((given, at.now), &mut crowd, at.now),
+                Err(ticket) => {
+                    (self.ticket, self.waited) = (Some((ticket, at.now)), (crowd.wait, at.now))
+                }
             }
         } else {
             self.leave = (room, 0);
@@ -212,7 +228,7 @@ impl Way {
         }
         self.flights.push_back(Flight { end, blocks, shared, at: now });
         // Timers are up to a millisecond late, which is made up for.
-        self.next_at = self.next_at.max(now - 0.002) + f64::from(blocks) * self.spacing();
+        self.rests_until = self.rests_until.max(now - 0.002) + f64::from(blocks) * self.spacing();
     }
 
     /// Nothing more can go for now, so others may have what is left of its turn.
@@ -269,7 +285,8 @@ impl Way {
                     Some(_) => (took - delay, took - both - base),
                     None => ((took - delay).max(base + UNSEEN_HOST), f64::INFINITY),
                 };
-                let blocks = arrived;
+                // After a loss, it is TCP that keeps the peer waiting. More blocks would only lose more.
+                let (blocks, hosts) = (arrived, if at.is_lossy { 0.0 } else { hosts });
                 let sample = Sample { blocks, took, delay, base, unqueued, hosts, usual, dip };
                 self.adjust(sample, &mut crowd, at.now);
             }
@@ -308,6 +325,13 @@ impl Way {
         } else if !crowd.is_pressed(now) && self.lane.queued_at == now {
             (self.is_member, self.levels) = (true, None);
         }
+    }
+
+    /// How long its last turn was in coming, or its next will be.
+    pub(super) fn turn_wait(&self, now: f64) -> f64 {
+        let (wait, at) = self.waited;
+        let so_far = self.ticket.as_ref().map_or(0.0, |it| now - it.1);
+        so_far.max(if now - at < LONGEST_WAIT { wait } else { 0.0 }).min(LONGEST_WAIT)
     }
 
     /// When something changes by itself.

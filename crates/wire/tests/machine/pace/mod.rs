@@ -3,6 +3,7 @@
 mod network;
 mod noise;
 
+use keelhaul_wire::BLOCK_SIZE;
 use keelhaul_wire::policy::Direction::{In, Out};
 
 use self::network::{Figures, NEAR, Network, Path};
@@ -33,6 +34,21 @@ fn t_71_thousands_of_connections_share_one_window() {
     let figures = steady(500.0, of_two(2400, NEAR));
     figures.check(2.5, 0.93);
     assert!(figures.shares.iter().all(|it| *it > 0.5 / 2400.0));
+}
+
+#[test]
+fn t_72_each_connection_knows_how_long_it_waits_and_whether_any_other_does() {
+    let clear = Path { link: 1, ..NEAR };
+    let paths = [clear, Path { process: 1, ..clear }].into_iter().chain([NEAR; 2000]);
+    let mut network = Network::new(&[500.0, 100_000.0], paths);
+    network.run(8.0);
+    let round_of_turns = 2000.0 * BLOCK_SIZE as f64 * 8.0 / 500e6;
+    for id in 2..2002 {
+        let wait = network.turn_wait(id).unwrap() / round_of_turns;
+        assert!((0.7..1.5).contains(&wait), "{wait}");
+    }
+    assert!(network.turn_wait(0).unwrap() < 0.01);
+    assert_eq!(network.turn_wait(1), None);
 }
 
 #[test]

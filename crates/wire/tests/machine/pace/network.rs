@@ -33,6 +33,8 @@ pub(super) struct Path {
     /// What TCP would keep in flight. With no `pacer`, that is the only limit.
     pub(super) tcp_window: u32,
     pub(super) has_pacer: bool,
+    /// The most bytes in a packet, and whether TCP keeps finding that some were lost.
+    pub(super) packets: (usize, bool),
     /// What each crossing takes beyond the shortest ever: at least the first, and on average the second more.
     pub(super) jitter: (f64, f64),
     /// When the process that paces does not run.
@@ -123,6 +125,7 @@ pub(super) const NEAR: Path = Path {
     late_acks: 0.0,
     tcp_window: 32,
     has_pacer: true,
+    packets: (1448, false),
     jitter: (0.0, 0.0),
     stalls: Stalls::NONE,
 };
@@ -132,6 +135,7 @@ pub(super) struct Connection {
     pub(super) pacer: Pacer,
     waker: Waker,
     sent: u64,
+    writes: u64,
     arrived: u64,
     arrived_at: f64,
     answered_at: f64,
@@ -202,12 +206,13 @@ impl Network {
             pacer.on_pong(0, START);
             let waker = Arc::new(Woken(id, Arc::clone(&woken))).into();
             let (smoothed, shortest) = (path.round_trip, path.round_trip);
-            let (sent, arrived, arrived_at, answered_at, due) = Default::default();
+            let (sent, writes, arrived, arrived_at, answered_at, due) = Default::default();
             Connection {
                 path,
                 pacer,
                 waker,
                 sent,
+                writes,
                 arrived,
                 arrived_at,
                 answered_at,
@@ -222,6 +227,16 @@ impl Network {
         (0..network.connections.len())
             .for_each(|id| network.at(START + id as f64 * 0.002, id, Event::Poll));
         network
+    }
+
+    /// The mean so far. None has over four.
+    pub(super) fn blocks_in_a_write(&self) -> f64 {
+        let sum = |of: fn(&Connection) -> u64| self.connections.iter().map(of).sum::<u64>() as f64;
+        sum(|it| it.sent) / sum(|it| it.writes)
+    }
+
+    pub(super) fn turn_wait(&self, id: usize) -> Option<f64> {
+        self.connections[id].pacer.turn_wait(self.now)
     }
 
     fn at(&mut self, time: f64, id: usize, event: Event) {
@@ -322,6 +337,7 @@ impl Network {
         }
         if it.pacer.wants_kernel(now) {
             it.pacer.on_kernel(Some((it.smoothed + lie + it.path.late_acks, it.shortest)), now);
+            it.pacer.on_packets(it.path.packets.0, to as u32 * u32::from(it.path.packets.1), now);
         }
         if direction == In {
             it.pacer.on_moved(In, (to - from) as u32, now);
@@ -364,7 +380,7 @@ impl Network {
                 it.due = due.or(it.due);
                 return due.into_iter().for_each(|due| self.at(due + 0.0005, id, Event::Poll));
             }
-            it.sent += u64::from(blocks);
+            (it.sent, it.writes) = (it.sent + u64::from(blocks), it.writes + 1);
             let to = it.sent;
             it.pacer.on_ping(to, now);
             let (mark, way_there, back) = if path.direction == Out {

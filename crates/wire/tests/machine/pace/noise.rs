@@ -71,3 +71,26 @@ fn t_71_a_busy_peer_that_sends_no_times_keeps_its_rate() {
         assert!(paced / alone > least, "{direction:?}, {host}: {}", paced / alone);
     }
 }
+
+#[test]
+fn t_71_turns_fill_large_packets() {
+    let [small, large] = [1448, 60_000].map(|bytes| {
+        let path = Path { round_trip: 0.0013, packets: (bytes, false), ..NEAR };
+        let mut network = Network::of(vec![Link::tunnel(1000.0, Stalls(0.002, 0.2))], [path; 32]);
+        assert!(network.run(10.0).used() > 0.7);
+        network.blocks_in_a_write()
+    });
+    assert!(small < 2.0 && large > 3.0, "{small}, {large}");
+}
+
+/// TCP then keeps its answers waiting, and a longer queue would only lose more.
+#[test]
+fn t_71_a_peer_is_not_taken_for_noisy_while_packets_are_lost() {
+    let [clean, lossy] = [false, true].map(|loses| {
+        let path = Path { stalls: Stalls(0.004, 0.3), host: 0.02, packets: (1448, loses), ..NEAR };
+        let mut network = Network::new(&[500.0], [path; 32]);
+        network.run(4.0);
+        network.run(6.0).p99
+    });
+    assert!(lossy < clean / 2.0, "{lossy}, {clean}");
+}
