@@ -13,6 +13,6 @@ so all end late. Meanwhile the client has no credit and hears nothing. The wait 
 | A NOTE for each upload | Not built. A later NOTE replaces an unread one, which may be a checkpoint's, and every parked upload would pay for a timer. |
 | The gateway says in TIMES that it is holding bulk back, and each wait may then last six timeouts (T-72) | Chosen. No upload timed out in two runs. In one of them the keeper gave one up, since that cluster's `abandon_after` is 30 s. |
 
-The word is about the process, and not the upload. So on a full network, an upload whose disks have hung fails six times later than it did.
+The word is about the process, and not the upload. So on a full network, a large upload whose disks have hung fails six times later than it did.
 
 **Tests.** `t_72_*` in the model of links and the client, and `TestT72AnUploadWaitsLongerWhileItsGatewaysNetworkIsFull`. The audit's `bulk_that_fills_the_links` plays the scene.

@@ -34,7 +34,8 @@ type Config struct {
 	// open upload has one block of 16 KiB besides, and each connection about 0.5 MiB of buffers.
 	Memory int64
 	// Timeout is how long an operation may go without progress. The default is 30 seconds. Time
-	// spent waiting for the caller to read or write does not count.
+	// spent waiting for the caller to read or write does not count. While a gateway says that its
+	// network is full, each wait of an upload over 256 KiB may last six times as long.
 	Timeout time.Duration
 	// NoDiscovery keeps the client to Gateways, rather than adding those that they name.
 	NoDiscovery bool

@@ -153,7 +153,8 @@ impl Client {
     ///
     /// That covers waiting for a slot, retrying, and a request that goes unanswered. Time spent
     /// in an upload's source, or between reads of a download, never counts, and nor does the
-    /// time in which a copy advances, or a transfer waits its turn on a busy link.
+    /// time in which a copy advances, or a transfer waits its turn on a busy link. While a gateway
+    /// says that its network is full, each wait of an upload over 256 KiB may last six timeouts.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { limits: Limits { timeout, ..self.limits }, ..self.clone() }

@@ -3,6 +3,7 @@
 use std::pin::pin;
 
 use keelhaul_model::BLOCK_SIZE;
+use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_mux::Place;
 use tokio::time::{Instant, timeout_at};
 
@@ -42,7 +43,9 @@ impl Outflow<'_> {
         is_network_full: impl Fn(&Place) -> bool,
     ) -> Result<T, Fault> {
         let (mut future, mut since) = (pin!(future), Instant::now());
-        let (mut queued, mut reprieves) = (self.look(0, &mut since), 0..MOST_REPRIEVES);
+        let mut queued = self.look(0, &mut since);
+        // A small body is never held back.
+        let mut reprieves = 0..if self.queued_to > SMALL_BYTES { MOST_REPRIEVES } else { 0 };
         loop {
             let limit = self.retry.limit();
             let until = if queued > 0 { limit.min(Instant::now() + ANSWER_TIME) } else { limit };
@@ -164,11 +167,12 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn t_72_a_wait_lasts_up_to_six_timeouts_while_the_gateways_network_is_full() {
-        for (full_for, lasts) in [(0, 3), (7, 9), (100, 18)] {
+        let large = SMALL_BYTES + 1;
+        let cases = [(large, 0, 3), (large, 7, 9), (large, 100, 18), (SMALL_BYTES, 100, 3)];
+        for (queued_to, full_for, lasts) in cases {
             let began = Instant::now();
             let retry = &mut Retry::new(Limits { timeout: 3 * SECOND, deadline: None });
-            let mut outflow =
-                Outflow { retry, place: Place::default(), queued_to: 0, gone: &mut 0 };
+            let mut outflow = Outflow { retry, place: Place::default(), queued_to, gone: &mut 0 };
             let is_full = |_: &Place| began.elapsed() < full_for * SECOND;
             assert!(
                 outflow.wait_on("credit", pending::<Result<(), Fault>>(), is_full).await.is_err()
