@@ -45,7 +45,7 @@ const HOST_TIME: f64 = 0.01;
 
 /// The queue that is always allowed, on a path whose round trip is `base`. Less idles more of the link.
 pub(super) fn target(base: f64) -> f64 {
-    least_target(base).max(least_target(0.0) + 4.0 * software_time(base))
+    least_target(base).max(least_target(0.0) + 5.5 * software_time(base))
 }
 
 /// The same if the path is only wires and switches.
@@ -57,6 +57,12 @@ pub(super) fn least_target(base: f64) -> f64 {
 /// programs, delay rises long before the path is full.
 pub(super) fn software_time(base: f64) -> f64 {
     (base.min(0.0015) - 0.0002).max(0.0)
+}
+
+/// Whether a path is short, and yet mostly the work of programs. Its delay then varies by its mean however long the
+/// queue is, so no dip shows that the queue has run dry, and no one sample shows a queue.
+pub(super) fn is_tunnel(base: f64) -> bool {
+    (0.0005..0.003).contains(&base)
 }
 
 /// What has been learnt from some blocks that have arrived.

@@ -5,7 +5,7 @@
 //! much less delay than usual. But long queues also swing by themselves, so it shrinks the faster, the longer the
 //! queue is beside the noise that can be measured apart from it.
 
-use super::lane::{Sample, least_target, software_time};
+use super::lane::{Sample, is_tunnel, least_target, software_time};
 
 /// How fast it grows while the queue is dry, in parts of itself a second. More keeps more of a noisy link, and
 /// a longer queue.
@@ -98,7 +98,7 @@ impl Reserve {
     /// From 0 for a sample that met the usual queue, to 1 for one that met none. It has no threshold, since of
     /// several windows that with the lowest would take the whole link.
     fn dryness(&self, sample: Sample, it: &Standing) -> f64 {
-        if !it.is_restrained {
+        if !it.is_restrained || is_tunnel(sample.base) {
             return 0.0;
         }
         let (usual, least) =

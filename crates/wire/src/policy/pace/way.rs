@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use super::crowd::{Crowd, Crowds, Ticket};
-use super::lane::{CALM_FOR, Lane, Sample, WIDE, WIDEST, target};
+use super::lane::{CALM_FOR, Lane, Sample, WIDE, WIDEST, is_tunnel, target};
 use super::reserve::{Reserve, Usual};
 use super::{Direction, Mark};
 
@@ -312,7 +312,8 @@ impl Way {
             }
         }
         self.patience = crowd.patience(sample.base);
-        self.lane.adjust(sample, if self.lane.window > WIDE { 3 } else { 1 }, foreign, now);
+        let has_spikes = self.lane.window > WIDE || is_tunnel(sample.base);
+        self.lane.adjust(sample, if has_spikes { 3 } else { 1 }, foreign, now);
 
         if let Some(level) = crowd.telling_level(sample.base).filter(|_| crowd.is_pressed(now)) {
             let (own, theirs) = self.levels.get_or_insert((level, level));
