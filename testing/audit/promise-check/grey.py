@@ -12,7 +12,7 @@ import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from farm import GRACE_S, inline, shell, until
+from farm import GRACE_S, PORTS, inline, shell, until
 from faults import fault
 from notes import leader_of, peers_of, start_all
 from overrides import apart
@@ -291,3 +291,36 @@ def bulk_that_fills_the_links(nemesis: Any) -> None:
         what = f"uploads had {up:.0%} of the links and downloads {down:.0%}; gets took {median:.0f} ms, and their p99 {p99:.0f}"
         print(f"  {what}")
         nemesis.claim([518], min(up, down) > 0.04 and median < 100, what)
+
+
+@apart(93)
+def stuck_calls_beside_a_full_link(nemesis: Any) -> None:
+    """A download fills the gateway's link, and no disk takes a write. Only a large upload may outlast its timeout."""
+    farm, gateway = nemesis.farm, nemesis.pick("gateway")
+    config = farm.config_for(f"{gateway.ip}:{PORTS['gateway']}")
+    shell(*farm.command("mb", "kh://settings"))
+    (film := farm.root / "film").write_bytes(os.urandom(200 << 20))
+    shell(*farm.command("cp", film, "kh://settings/film"))
+
+    def start(*arguments: str) -> Any:
+        words = [farm.program, *arguments, "--config", config]
+        return subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.DEVNULL)
+
+    with (
+        narrow([gateway], "50mbit"),
+        start("cat", "kh://settings/film") as filler,
+        contextlib.ExitStack() as disks,
+    ):
+        is_paced = until(lambda: total([gateway], "paced_sent_blocks_total") > 100, 10)
+        for node in farm.all("storage"):
+            disks.enter_context(frozen(node))
+        for size, timeouts in ((4096, 1), (1 << 20, 6)):
+            began, put = now(), start("cp", "-", f"kh://settings/{size}", "--timeout=2s")
+            put.communicate(os.urandom(size), 120)
+            took = now() - began
+            print(what := f"  a put of {size} bytes ended with {put.returncode} after {took:.1f} s")
+            nemesis.claim([93], bool(put.returncode) and took < 2 * timeouts + 4, what)
+        has_lasted = filler.poll() is None
+        filler.kill()
+    if not (is_paced and has_lasted):
+        raise RuntimeError("the download has not kept the link full")

@@ -3,9 +3,11 @@
 import contextlib
 import errno
 import os
+import random
 import re
 import subprocess
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -139,3 +141,30 @@ def stalled_files(it: Teller) -> None:
         it.expect([510], "a read beside 60 stalled files", (at / "film").read_bytes() == data)
         # Its threads and its allocator may take 32 MiB.
         it.expect([510], f"they take {memory_mib() - before} MiB", sizes[-1] - before <= 16 + 32)
+
+
+@story(508)
+def readers_that_seek(it: Teller) -> None:
+    """They share little memory for reading ahead, and their reads begin and end anywhere."""
+
+    def is_read_rightly(name: str) -> bool:
+        data, at = films[name], 0
+        with (folder / name).open("rb", buffering=0) as file:
+            for _ in range(40):
+                at = random.choice([at] * 6 + [random.randrange(len(data)), len(data) - 9])
+                size = random.choice([1, 4097, 128 << 10, random.randrange(1, 1 << 20)])
+                if os.pread(file.fileno(), size, at) != data[at : at + size]:
+                    return False
+                at += size
+        return True
+
+    films = {name: os.urandom(random.randrange(1 << 20, 5 << 20)) for name in "ab"}
+    it.make()
+    for name, data in films.items():
+        it.put(name, data)
+    with mounted(it, "one", "--memory=16MiB") as folder, ThreadPoolExecutor(6) as threads:
+        try:
+            found = list(threads.map(is_read_rightly, "ababab"))
+        except OSError as error:
+            raise Dropped(repr(error)) from None
+    it.expect([6, 508], "each reader gets its file's bytes", found, [True] * 6)

@@ -1,5 +1,6 @@
 """Copies that are killed, and run again."""
 
+import contextlib
 import os
 import random
 import time
@@ -7,10 +8,20 @@ from typing import Any
 
 from farm import until
 from grey import narrow, total
+from notes import start_all
 from teller import Teller
 from telling import story_apart
 
 SIZE = 120 << 20
+
+
+def spoil(path: Any, every: int = 16 << 20) -> None:
+    """It keeps its size and its date."""
+    was = path.stat()
+    with path.open("r+b") as opened:
+        for at in range(random.randrange(1 << 20), was.st_size - 4, every):
+            os.pwrite(opened.fileno(), os.urandom(4), at)
+    os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
 
 
 @story_apart(504)
@@ -30,14 +41,6 @@ def resume_copies(it: Teller, nemesis: Any) -> None:
         before = total(gateways, metric)
         it.run("cp", *ends)
         return (total(gateways, metric) - before) / SIZE
-
-    def spoil(path: Any) -> None:
-        """It keeps its size and its date."""
-        was = path.stat()
-        with path.open("r+b") as opened:
-            for at in range(random.randrange(1 << 20), was.st_size - 4, 16 << 20):
-                os.pwrite(opened.fileno(), os.urandom(4), at)
-        os.utime(path, ns=(was.st_atime_ns, was.st_mtime_ns))
 
     file.write_bytes(os.urandom(SIZE))
     up = "uploaded_bytes_total", file, it.make().url("film")
@@ -72,3 +75,40 @@ def resume_copies(it: Teller, nemesis: Any) -> None:
         0,
         90,
     )
+
+
+@story_apart(504)
+def resume_uploads_beside_faults(it: Teller, nemesis: Any) -> None:
+    """Each is killed within its parts, again and again. A node dies, a twin runs, or the source changes."""
+    farm, file, url = nemesis.farm, it.folder / "film", it.make().url("film")
+    gateways = farm.all("gateway")
+
+    def saved() -> bytes:
+        it.run("cp", url, back := it.folder / "back")
+        return back.read_bytes()
+
+    it.put("film", old := b"old")
+    for trouble in ("a node", "a twin", "the source", "the power"):
+        file.write_bytes(os.urandom(random.randrange(SIZE // 2, SIZE)))
+        for _ in range(3):
+            goal = total(gateways, "uploaded_bytes_total") + file.stat().st_size // 4
+            with narrow(gateways, "100mbit"), contextlib.ExitStack() as copies:
+                for _ in range(1 + (trouble == "a twin")):
+                    copies.enter_context(it.running("cp", file, url))
+                until(lambda at=goal: total(gateways, "uploaded_bytes_total") > at, 20, 0.05)
+                if trouble == "a node":
+                    (node := nemesis.pick("gateway", "storage", "catalog")).kill()
+                    node.start()
+                    time.sleep(1)
+            if trouble == "the power":
+                farm.power_cut(farm.all())
+                start_all(nemesis, but=[])
+            nemesis.heal()
+            is_whole = (found := saved()) in (old, file.read_bytes())
+            it.expect([2], f"with {trouble}, a killed copy leaves one whole version", is_whole)
+            old = found
+            if trouble == "the source":
+                spoil(file, 2 << 20)
+        with it.running("cp", file, url) if trouble == "a twin" else contextlib.nullcontext():
+            it.run("cp", file, url)
+        it.expect([504], f"with {trouble}, it is whole", (old := saved()) == file.read_bytes())
