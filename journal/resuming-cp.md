@@ -21,13 +21,29 @@ A copy of 600 MiB that was stopped at 60% moved everything again, either way. Ea
 The key leaves out the file's size and date, so a file that was changed reuses the upload, and leaves none behind. Two commands that copy one path to one name at the
 same time share an upload. Its completion names the checksum of the whole, so the one that loses falls back to a plain put.
 
-Each part has a key too, by which its checkpoint is found. A tester's upload of 143 MiB that was killed after 105 still sent 96 to 128 again: its five parts were all under way,
-and a part makes a checkpoint only once a minute. The loss is bounded by that minute, and by eight parts.
+Each part has a key too, by which its checkpoint is found.
 
 Parts wait only as long as a checkpoint, five minutes by default. Longer would let more commands resume, and keep the dead parts that were the complaint.
 
-A script that stopped a copy four times under a quota still fails, for a new reason. Its second copy has under 60% left to send, and so finishes. Its last one
-then replaces a whole object, for which a quota of 1.17 times the file has no room. `an_interrupted_upload_needs_no_more_quota_than_its_file` takes its place.
+A script that stops a copy four times under a quota still fails, for a new reason. Its second copy has under 60% left to send, and so finishes. Its last one
+then replaces a whole object, for which a quota of 1.17 times the file has no room. `cp` could pass it by sending nothing when the object has the file's
+checksum already. But then no `cp` could mend an object whose bytes are lost, so we did not do that.
+`an_interrupted_upload_needs_no_more_quota_than_its_file` has the same quota and four real interruptions, each of which saves a part or two.
+
+## Checkpoints within a part
+
+At first a part had only the gateway's checkpoints, one a minute. On a slow link all eight parts that are under way were then lost together, and they may be the whole file.
+
+| Option | Verdict |
+|---|---|
+| Fewer parts at once | A long or lossy link needs them all. |
+| Parts of 4 MiB | Every upload would have eight times the chunks and commits, however fast it is. |
+| The gateway saves what it has when a stream is lost | It loses least, but races with the attempt that takes over, and keeps the bytes of every upload that is cancelled on purpose. |
+| **The client asks for checkpoints (O-27)** | Chosen, and the only one built. It needs nothing new of the cluster. |
+
+A part asks when a second has passed, or a quarter of the upload's age if that is more, and it has sent 4 MiB since. So a fast upload never asks, and a long one
+soon has whole chunks again. The cost is smaller chunks at the start of a slow upload: 120 MiB at 10 MB/s made 19 checkpoints in its first 84 MiB. Killed there,
+it sent 37% again, and 100% before. A part stops asking once another process has taken its checkpoint, or the two would take it from each other for ever.
 
 ## Downloads
 

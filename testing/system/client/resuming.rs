@@ -6,6 +6,7 @@ use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::FileExt;
 use std::process::Child;
 use std::thread;
+use std::time::Duration;
 
 use bytes::Bytes;
 use keelhaul_client::Config;
@@ -17,8 +18,15 @@ use crate::shell::Shell;
 /// Three parts. A connection has two under way, so the first two are saved before the third begins.
 const SIZE: usize = 70 * MIB;
 
+const STEP: usize = MIB / 4;
+
 /// The command `line`, with one connection that passes only so many bytes each way.
 pub(crate) fn on_a_rationed_link(shell: &Shell, line: &str, ration: usize) -> String {
+    on_a_link(shell, line, ration, Duration::ZERO)
+}
+
+/// The same, on a link that rests for `pause` after each quarter of a MiB.
+fn on_a_link(shell: &Shell, line: &str, ration: usize, pause: Duration) -> String {
     let gateway = Config::load(shell.cluster.client_config()).unwrap().gateways.remove(0);
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let relay = listener.local_addr().unwrap().to_string();
@@ -27,7 +35,10 @@ pub(crate) fn on_a_rationed_link(shell: &Shell, line: &str, ration: usize) -> St
         thread::scope(|scope| {
             for (from, mut to) in [(&near, &far), (&far, &near)] {
                 scope.spawn(move || {
-                    _ = copy(&mut from.take(ration as u64), &mut to);
+                    for _ in 0..ration / STEP {
+                        _ = copy(&mut from.take(STEP as u64), &mut to);
+                        thread::sleep(pause);
+                    }
                     _ = copy(&mut { from }, &mut std::io::sink());
                     _ = to.shutdown(std::net::Shutdown::Both);
                 });
@@ -50,13 +61,22 @@ fn stop(mut copy: Child, signal: Signal) {
     assert!(!copy.wait().unwrap().success());
 }
 
+fn moved(shell: &Shell, metric: &str) -> usize {
+    shell.cluster.metric("serve", &format!("keelhaul_{metric}_bytes_total")) as usize
+}
+
+/// The bytes that count towards the quota.
+fn counted(shell: &Shell) -> usize {
+    let status = shell.command("admin status --json").output().unwrap().stdout;
+    let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+    status["usage"]["holdings"][0]["bytes"].as_u64().unwrap_or(0) as usize
+}
+
 /// Runs `line`, and says by how much `metric` has grown.
 fn moved_by(shell: &Shell, metric: &str, line: &str) -> usize {
-    let count =
-        || shell.cluster.metric("serve", &format!("keelhaul_{metric}_bytes_total")) as usize;
-    let before = count();
+    let before = moved(shell, metric);
     shell.ok(line);
-    count() - before
+    moved(shell, metric) - before
 }
 
 const UP: &str = "cp master kh://farm/master";
@@ -66,9 +86,7 @@ fn interrupted_upload() -> (Shell, Bytes) {
     let (shell, master) = (Shell::new(), random_bytes(1, SIZE));
     shell.write("master", &master);
     let copy = shell.spawn(&on_a_rationed_link(&shell, UP, SIZE - MIB / 2));
-    wait_until("a part is saved", || {
-        shell.cluster.metric("serve", "keelhaul_uploaded_bytes_total") > (65 * MIB) as f64
-    });
+    wait_until("a part is saved", || moved(&shell, "uploaded") > 65 * MIB);
     stop(copy, Signal::KILL);
     (shell, master)
 }
@@ -86,26 +104,38 @@ fn an_upload_goes_on_and_leaves_no_parts_and_is_made_again_once_it_has_finished(
 }
 
 #[test]
-fn an_interrupted_upload_needs_no_more_quota_than_its_file() {
-    let (shell, master) = interrupted_upload();
-    shell.ok("admin quota default --space=82MiB");
-    let counted = || {
-        let status = shell.command("admin status --json").output().unwrap().stdout;
-        let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
-        status["usage"]["holdings"][0]["bytes"].as_u64().unwrap_or(0) as usize
-    };
-    wait_until("its parts count", || counted() >= 32 * MIB);
-    for _ in 0..3 {
-        let before = shell.cluster.metric("serve", "keelhaul_uploaded_bytes_total");
-        let copy = shell.spawn(&on_a_rationed_link(&shell, UP, 4 * MIB));
-        wait_until("it sends again", || {
-            shell.cluster.metric("serve", "keelhaul_uploaded_bytes_total") > before
-        });
-        stop(copy, Signal::TERM);
-    }
-    shell.ok(UP);
+fn an_upload_that_is_killed_before_any_part_is_whole_goes_on() {
+    const SIZE: usize = 64 * MIB;
+    let (shell, master) = (Shell::new(), random_bytes(1, SIZE));
+    shell.write("master", &master);
+    let copy = shell.spawn(&on_a_link(&shell, UP, SIZE / 10 * 7, Duration::from_millis(30)));
+    wait_until("its parts have checkpoints", || counted(&shell) > SIZE / 10 * 3);
+    stop(copy, Signal::KILL);
+    assert!(moved_by(&shell, "uploaded", UP) < SIZE / 10 * 7);
     assert!(shell.bytes("cat kh://farm/master") == master);
-    wait_until("only the object counts", || counted() == SIZE);
+    wait_until("only the object counts", || counted(&shell) == SIZE);
+}
+
+/// Each try saves a part or two, and all four together cannot finish. Their parts would fill the quota if
+/// they were left.
+#[test]
+fn an_interrupted_upload_needs_no_more_quota_than_its_file() {
+    const SIZE: usize = 288 * MIB;
+    let (shell, master) = (Shell::new(), random_bytes(1, SIZE));
+    shell.write("master", &master);
+    shell.ok(&format!("admin quota default --space={}", SIZE / 6 * 7));
+    for tries in 1..=4 {
+        let before = moved(&shell, "uploaded");
+        let copy = shell.spawn(&on_a_rationed_link(&shell, UP, 70 * MIB));
+        wait_until("a part is saved", || moved(&shell, "uploaded") - before > 65 * MIB);
+        stop(copy, Signal::TERM);
+        wait_until("it counts", || counted(&shell) >= tries * 32 * MIB);
+        assert_eq!(shell.ok("upload ls kh://farm").lines().count(), 1);
+    }
+    assert!(moved_by(&shell, "uploaded", UP) <= SIZE - 4 * 32 * MIB);
+    assert!(shell.bytes("cat kh://farm/master") == master);
+    assert_eq!(shell.ok("upload ls kh://farm"), "");
+    wait_until("only the object counts", || counted(&shell) == SIZE);
 }
 
 #[test]

@@ -14,6 +14,7 @@ use keelhaul_model::object::{self, MultipartCreated, PartId, Progress};
 
 use crate::operation::Operation;
 use crate::requests::{Reply, written};
+use crate::upload::Cadence;
 use crate::{
     Client, Condition, Error, ErrorKind, Key, Metadata, MultipartPage, ObjectInfo, PartInfo,
     PartPage, PutOptions, Result, Retention, Source, Tag, Upload, Written,
@@ -171,7 +172,7 @@ impl Multipart {
         source: impl Source,
         key: Option<Key>,
     ) -> Result<PartInfo> {
-        self.put_part_with(number, source, PutOptions { key, ..PutOptions::default() }).await
+        self.put_part_with(number, source, PutOptions { key, ..PutOptions::default() }, None).await
     }
 
     async fn put_part_with(
@@ -179,10 +180,13 @@ impl Multipart {
         number: u32,
         source: impl Source,
         options: PutOptions,
+        cadence: Option<Box<Cadence>>,
     ) -> Result<PartInfo> {
         let part = Some(PartId { multipart: self.id.to_wire(), number });
-        let ObjectInfo { size, checksum, modified_ms, tag, .. } =
-            self.client.put_body((&self.bucket, &self.name), part, source, options).await?;
+        let ObjectInfo { size, checksum, modified_ms, tag, .. } = self
+            .client
+            .put_body((&self.bucket, &self.name), part, source, options, cadence)
+            .await?;
         Ok(PartInfo { number, size, checksum, modified_ms, tag })
     }
 

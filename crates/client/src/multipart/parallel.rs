@@ -7,7 +7,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_OBJECT_BYTES, MAX_PARTS, MAX_TRANSFER_BLOCKS};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
+use crate::upload::Cadence;
 use crate::{
     Client, CompleteOptions, Error, ErrorKind, Key, Multipart, MultipartOptions, Pages, PartInfo,
     PutOptions, Result, Source, Written,
@@ -173,6 +175,7 @@ impl Multipart {
         let saved = if resume { self.parts().await? } else { Vec::new() };
         let part_size = size.div_ceil(MAX_PARTS.into()).next_multiple_of(PART_UNIT);
         let (own_turn, extra_turns) = (&Semaphore::new(1), &self.client.shared.extra_parts);
+        let resumable_since = resume.then(Instant::now);
         let sends = stream::iter(1..=size.div_ceil(part_size) as u32).map(|number| {
             let start = u64::from(number - 1) * part_size;
             let slice = Slice { source: source.clone(), range: start..size.min(start + part_size) };
@@ -184,7 +187,7 @@ impl Multipart {
                     turn = own_turn.acquire() => turn,
                     turn = extra_turns.acquire() => turn,
                 };
-                self.send_part(number, slice, earlier, resume).await
+                self.send_part(number, slice, earlier, resumable_since).await
             }
         });
         let in_flight = PARTS_PER_CONNECTION * self.client.connections();
@@ -202,19 +205,19 @@ impl Multipart {
         number: u32,
         mut slice: Slice<S>,
         earlier: Option<PartInfo>,
-        resume: bool,
+        resumable_since: Option<Instant>,
     ) -> Result<PartInfo> {
         if let Some(part) = earlier {
             let sum = self.sum(&mut slice).await.map_err(Error::source_failed)?;
             if (part.size, part.checksum) == (sum.size, sum.checksum) {
                 return Ok(part);
             }
-        } else if resume {
+        } else if let Some(began) = resumable_since {
             // On a slow link a part takes minutes, and its checkpoint is found only by its key.
             let key = Some(Key::new(format!("part {number} of {}", self.id)).passing());
-            return self
-                .put_part_with(number, slice, PutOptions { key, resume, ..Default::default() })
-                .await;
+            let options = PutOptions { key, resume: true, ..PutOptions::default() };
+            let cadence = Some(Box::new(Cadence::new(began)));
+            return self.put_part_with(number, slice, options, cadence).await;
         }
         self.put_part(number, slice, None).await
     }

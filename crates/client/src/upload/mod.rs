@@ -3,6 +3,7 @@
 mod backlog;
 mod bind;
 mod burst;
+mod cadence;
 mod checksum;
 mod handle;
 mod outflow;
@@ -24,6 +25,7 @@ use prost::Message;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::backlog::Backlog;
+pub(crate) use self::cadence::Cadence;
 use self::checksum::{RunningChecksum, SourceChanged};
 pub use self::handle::Upload;
 use self::reader::Reader;
@@ -58,7 +60,7 @@ impl Client {
         source: impl Source,
         options: PutOptions,
     ) -> Result<Written> {
-        self.put_body((bucket, name), None, source, options).await.map(written)
+        self.put_body((bucket, name), None, source, options, None).await.map(written)
     }
 
     /// The same as [`put`](Self::put), with the tag that was stored in the result, but not the
@@ -69,7 +71,7 @@ impl Client {
         source: impl Source,
         options: PutOptions,
     ) -> Result<ObjectInfo> {
-        self.put_body((bucket, name), None, source, options).await
+        self.put_body((bucket, name), None, source, options, None).await
     }
 
     /// Stores `source` as an object, or as a `part` of one.
@@ -79,6 +81,7 @@ impl Client {
         part: Option<PartId>,
         source: impl Source,
         mut options: PutOptions,
+        cadence: Option<Box<Cadence>>,
     ) -> Result<ObjectInfo> {
         let size = source.size();
         if part.is_none() && !bind::is_left_to_the_gateway(&options, size) {
@@ -87,6 +90,7 @@ impl Client {
         let is_key_kept = options.key.is_some();
         let mut operation = Operation::put(self, options.key.take());
         let mut body = Body::new(source, self, options.resume, options.live);
+        body.cadence = cadence;
         operation.doubt.body_may_change = body.backlog.is_none();
         let mut is_small = false;
         loop {
@@ -241,6 +245,7 @@ struct Body<S> {
     /// It stands in place of `account` while the source is slow.
     slow_account: Option<Account>,
     checkpoint: Checkpoint,
+    cadence: Option<Box<Cadence>>,
     /// The furthest that it has left, in any attempt.
     gone: u64,
     /// It lost its stream while it waited for its source, which is not known to have given anything since.
@@ -271,6 +276,7 @@ impl<S: Source> Body<S> {
             account,
             slow_account: None,
             checkpoint: if resume { Checkpoint::Expected } else { Checkpoint::NotHeardOf },
+            cadence: None,
             gone: 0,
             rests: false,
         }
@@ -284,6 +290,8 @@ impl<S: Source> Body<S> {
         if may_have_begun || self.live != 0 || fault.kind() == ErrorKind::Superseded {
             self.checkpoint = Checkpoint::Expected;
         }
+        // Two processes that both kept asking would take the checkpoint from each other for ever (O-28).
+        self.cadence.take_if(|_| fault.kind() == ErrorKind::Superseded);
     }
 
     /// Gives `error` back, unless the operation has only run out of time while its source had nothing for it.

@@ -81,6 +81,7 @@ impl<'a, S: Source> Sender<'a, S> {
             Box::pin(self.resume()).await?;
             self.burst = Burst::new(self.body.sums.sent.size);
         }
+        self.body.cadence.iter_mut().for_each(|it| it.rewind(self.burst.sent()));
         if let Some(blocks) = first_blocks {
             self.burst.add(blocks);
             self.send_body().await?;
@@ -196,6 +197,10 @@ impl<'a, S: Source> Sender<'a, S> {
 
     /// Sends as much as makes whole stripes, now that the source has the body up to `at_hand`.
     fn gather(&mut self, blocks: Vec<Block>, at_hand: u64) -> Result<(), Fault> {
+        if let Some(cadence) = &mut self.body.cadence {
+            let stripe_bytes = self.operation.client.pool().stripe_size().bytes();
+            ask(&self.exchange.stream, cadence.due(self.burst.sent(), stripe_bytes));
+        }
         self.burst.add(blocks);
         if self.body.reader.ends_at(at_hand) {
             return self.flush();
