@@ -74,8 +74,8 @@ impl Version {
     /// A program may have far more files open than it has slots.
     async fn keep_in_turn(self, after: Duration) {
         sleep(after).await;
-        let turns = &self.client.pool().keeping;
-        while let Ok(turn) = turns.acquire().await {
+        loop {
+            let turn = self.client.pool().keeping.turn().await;
             if self.hold(true).await.is_err_and(|error| error.is_lasting()) {
                 return;
             }

@@ -8,6 +8,7 @@ mod credentials;
 mod detour;
 mod dial;
 mod gateways;
+mod keeping;
 mod link;
 mod load;
 mod membership;
@@ -30,13 +31,14 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use keelhaul_model::ErrorKind;
 use keelhaul_mux::{Budget, ClientStream, Open};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::sync::{Notify, SetOnce};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::detour::Detour;
 use self::dial::Directory;
+use self::keeping::Keeping;
 pub(crate) use self::link::Link;
 pub(crate) use self::load::Outstanding;
 use self::pacing::Turns;
@@ -54,10 +56,6 @@ use crate::{Config, Error, Observer, Result};
 /// to the first would have one connection's rate, which on a lossy link is far less than the link's.
 const EARLY_STREAMS: usize = 2;
 
-/// In turns of a second or two, so many keep about 200 versions through the default `grace`. More would
-/// take slots that the tenant's other clients may need.
-const KEEPING_STREAMS: usize = 4;
-
 pub(crate) struct Pool {
     subchannels: Box<[Subchannel]>,
     detour: Detour,
@@ -65,8 +63,7 @@ pub(crate) struct Pool {
     pub(crate) turns: Turns,
     pub(crate) hedges: Hedges,
     pub(crate) budget: Budget,
-    /// A permit for each stream that may keep a version for a reader of ranges.
-    pub(crate) keeping: Semaphore,
+    pub(crate) keeping: Keeping,
     pub(crate) pulse: Arc<Pulse>,
     directory: Directory,
     observer: Option<Arc<dyn Observer>>,
@@ -122,7 +119,7 @@ impl Pool {
             turns: Turns::new(),
             hedges: Hedges::new(),
             budget: budget.clone(),
-            keeping: Semaphore::new(KEEPING_STREAMS),
+            keeping: Keeping::new(config.connections),
             pulse: Arc::new(Pulse::new()),
             directory: Directory::new(config, budget)?,
             observer,
