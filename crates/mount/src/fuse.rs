@@ -1,10 +1,9 @@
 //! Hands the kernel's calls to a [`Volume`].
 
 use std::ffi::OsStr;
-use std::io;
+use std::io::{self, IoSlice};
 use std::path::Path;
 use std::sync::Arc;
-use std::task::{Context, Waker};
 use std::time::Duration;
 
 use fuser::{
@@ -13,6 +12,7 @@ use fuser::{
     ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen,
     ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
 };
+use keelhaul_mux::task;
 use rustix::fs::OFlags;
 use rustix::process::{getegid, geteuid};
 
@@ -41,12 +41,11 @@ impl Binding {
         Self { volume, runtime: tokio::runtime::Handle::current() }
     }
 
-    /// Runs a call on this thread until it has to wait. Most never do, and so wake no other.
+    /// Runs a call on this thread until it has to wait, and sends its requests from here too. The thread
+    /// that reads their answers finishes it. So no other is woken.
     fn serve<F: Future<Output = ()> + Send + 'static>(&self, call: impl FnOnce(Arc<Volume>) -> F) {
-        let (_context, mut call) = (self.runtime.enter(), Box::pin(call(self.volume.clone())));
-        if call.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.runtime.spawn(call);
-        }
+        let call = call(self.volume.clone());
+        task::run_woken(|| task::spawn_on(self.runtime.clone(), call).detach());
     }
 
     /// Runs a call on an inode that needs nothing from the cluster.
@@ -326,7 +325,9 @@ impl Filesystem for Binding {
     ) {
         self.serve(|volume| async move {
             match volume.read(handle.0, offset, len).await {
-                Ok(bytes) => reply.data(&bytes),
+                Ok(slices) => {
+                    reply.data_vectored(&Vec::from_iter(slices.iter().map(|it| IoSlice::new(it))));
+                }
                 Err(error) => reply.error(report(&volume, (inode.0, ""), &error)),
             }
         });

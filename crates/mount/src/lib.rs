@@ -3,6 +3,7 @@
 //! A [`Volume`] is the file system's logic, and knows nothing of the kernel. A [`Mount`] serves one
 //! through FUSE. `docs/design/mount.md` says how they keep the promises.
 
+mod buffers;
 mod draft;
 mod error;
 mod fuse;

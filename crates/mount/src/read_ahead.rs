@@ -8,21 +8,20 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::{Bytes, BytesMut};
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use keelhaul_client::{GetOptions, ObjectInfo};
+use keelhaul_client::{Download, GetOptions, ObjectInfo};
 use parking_lot::Mutex;
 use rustix::io::Errno;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::buffers::{Buffers, UNIT};
 use crate::parts::Bucket;
 use crate::{Error, Handle, Result};
 
-/// What the kernel asks for at a time. Ranges are multiples of it, so that few reads span two.
-const UNIT: u64 = 128 << 10;
 const MOST_PIECE: u64 = 2 << 20;
 const MOST_WINDOW: u64 = 32 << 20;
 
@@ -46,6 +45,7 @@ pub(crate) struct ReadAhead {
     limit: u64,
     /// In units.
     room: Arc<Semaphore>,
+    buffers: Buffers,
     /// Each open file's runs. The last is the one that was read last.
     runs: Mutex<BTreeMap<Handle, Vec<Run>>>,
 }
@@ -64,15 +64,15 @@ struct Run {
 #[derive(Clone)]
 struct Piece {
     range: Range<u64>,
-    /// `None` if the fetch has failed.
-    bytes: Shared<BoxFuture<'static, Option<Bytes>>>,
+    /// A unit in each, or `None` if the fetch has failed.
+    bytes: Shared<BoxFuture<'static, Option<Arc<[Bytes]>>>>,
     _room: Arc<OwnedSemaphorePermit>,
 }
 
 impl ReadAhead {
     pub(crate) fn new(bucket: Arc<Bucket>, limit: u64) -> Self {
         let room = Arc::new(Semaphore::new((limit / UNIT) as usize));
-        Self { bucket, limit, room, runs: Mutex::default() }
+        Self { bucket, limit, room, buffers: Buffers::default(), runs: Mutex::default() }
     }
 
     pub(crate) async fn read(
@@ -81,19 +81,22 @@ impl ReadAhead {
         version: &Arc<Version>,
         offset: u64,
         len: u32,
-    ) -> Result<Bytes> {
+    ) -> Result<Vec<Bytes>> {
         let range = offset..version.info.size.min(offset.saturating_add(len.into()));
         if range.is_empty() {
-            return Ok(Bytes::new());
+            return Ok(Vec::new());
         }
         match gather(self.plan(handle, version, &range), &range).await {
             Some(bytes) => Ok(bytes),
-            None => fetch(&self.bucket, version, range).await,
+            None => Ok(vec![fetch(&self.bucket, version, range).await?.bytes().await?]),
         }
     }
 
     pub(crate) fn close(&self, handle: Handle) {
-        self.runs.lock().remove(&handle);
+        let mut runs = self.runs.lock();
+        if runs.remove(&handle).is_some() && runs.is_empty() {
+            self.buffers.clear();
+        }
     }
 
     /// Notes a read, and fetches ahead of it. Gives the pieces that hold any of it.
@@ -130,8 +133,10 @@ impl ReadAhead {
             let units = (range.end - start).div_ceil(UNIT) as u32;
             let Some(room) = self.make_room(units, run, others) else { return };
             let (bucket, version, wanted) = (self.bucket.clone(), version.clone(), range.clone());
-            let task = tokio::spawn(async move { fetch(&bucket, &version, wanted).await });
-            let bytes = AbortOnDropHandle::new(task).map(|it| it.ok()?.ok()).boxed().shared();
+            let buffers = self.buffers.clone();
+            let fill = async move { buffers.fill(fetch(&bucket, &version, wanted).await?).await };
+            let task = AbortOnDropHandle::new(tokio::spawn(fill));
+            let bytes = task.map(|it| Some(it.ok()?.ok()?.into())).boxed().shared();
             run.pieces.push_back(Piece { range, bytes, _room: Arc::new(room) });
         }
     }
@@ -189,29 +194,29 @@ impl Run {
 }
 
 /// The bytes of `range`, if `pieces` have them all.
-async fn gather(pieces: Vec<Piece>, range: &Range<u64>) -> Option<Bytes> {
+async fn gather(pieces: Vec<Piece>, range: &Range<u64>) -> Option<Vec<Bytes>> {
     if pieces.first()?.range.start > range.start || pieces.last()?.range.end < range.end {
         return None;
     }
-    let mut joined = BytesMut::new();
+    let mut slices = Vec::new();
     for piece in &pieces {
-        let within = |offset: u64| {
-            (offset.clamp(piece.range.start, piece.range.end) - piece.range.start) as usize
-        };
-        let bytes = piece.bytes.clone().await?.slice(within(range.start)..within(range.end));
-        if pieces.len() == 1 {
-            return Some(bytes);
+        let (units, starts) =
+            (piece.bytes.clone().await?, piece.range.clone().step_by(UNIT as usize));
+        for (unit, start) in units.iter().zip(starts) {
+            let within =
+                |offset: u64| (offset.clamp(start, start + unit.len() as u64) - start) as usize;
+            let wanted = within(range.start)..within(range.end);
+            slices.extend((!wanted.is_empty()).then(|| unit.slice(wanted)));
         }
-        joined.extend_from_slice(&bytes);
     }
-    Some(joined.freeze())
+    Some(slices)
 }
 
 async fn fetch(
     bucket: &Bucket,
     Version { name, info }: &Version,
     range: Range<u64>,
-) -> Result<Bytes> {
+) -> Result<Download> {
     let (range, version) = (Some(range.into()), Some(info.version));
     let options = GetOptions { range, version, ..GetOptions::default() };
     let download = bucket.client.get(&bucket.name, name, options).await?;
@@ -219,5 +224,5 @@ async fn fetch(
     if (download.info().size, download.info().checksum) != (info.size, info.checksum) {
         return Err(Error::Refused(Errno::STALE, "another object has taken its place"));
     }
-    Ok(download.bytes().await?)
+    Ok(download)
 }

@@ -135,13 +135,13 @@ impl Volume {
         Open::Draft { written, can_write }
     }
 
-    /// Reads up to `len` bytes. It gives fewer only at the end of the file.
-    pub async fn read(&self, handle: Handle, offset: u64, len: u32) -> Result<Bytes> {
+    /// Reads up to `len` bytes, in slices. It gives fewer only at the end of the file.
+    pub async fn read(&self, handle: Handle, offset: u64, len: u32) -> Result<Vec<Bytes>> {
         match self.opened(handle)? {
             Open::Saved { version, .. } => {
                 self.read_ahead.read(handle, &version, offset, len).await
             }
-            Open::Draft { written, .. } => written.draft.read(offset, len),
+            Open::Draft { written, .. } => Ok(vec![written.draft.read(offset, len)?]),
             _ => Err(Errno::BADF.into()),
         }
     }

@@ -173,7 +173,7 @@ impl Episode<'_> {
                     is_whole = false;
                     break;
                 };
-                let is_right = bytes == right[offset..right.len().min(offset + step)];
+                let is_right = bytes.concat() == right[offset..right.len().min(offset + step)];
                 require!(is_right, Check::Script, "{}{name} is wrong at {offset}", self.prefix);
             }
             if is_whole && self.files.get(name) != Some(&right) {
