@@ -643,6 +643,7 @@
 - [A killed mirror followed a source that had been put back by a few seconds](bugs/killed-mirror-follows-a-recent-snapshot.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
+- [A mount with many open files lost their versions](bugs/many-open-files-lose-their-versions.md).
 - [A mirror could not copy from a source that could confirm no write](bugs/mirror-cannot-start-from-last-copies.md).
 - [A mirror copies no name while one shard of its source is down](bugs/mirror-copies-nothing-while-a-shard-is-down.md).
 - [A mirror followed a source that had gone back, and overwrote what others had written](bugs/mirror-destroys-the-only-copies.md).
@@ -715,6 +716,7 @@
 - [A Rust reader ended cleanly after its error](bugs/rust-reader-ends-cleanly-after-an-error.md).
 - [A paused download whose bytes had all come lost its version](bugs/short-download-loses-its-version.md).
 - [A call with a short timeout spent all of it at a gateway that lacked a shard](bugs/short-timeout-ends-at-a-gateway-that-lacks-a-shard.md).
+- [A `cp` that was interrupted in its first minute uploaded everything again](bugs/short-upload-starts-again.md).
 - [Every transaction of fsspec's `simplecache` failed at its end](bugs/simplecache-transaction-fails-with-nothing-to-save.md).
 - [Time spent reading a file counted against the timeout](bugs/slow-file-counts-against-the-timeout.md).
 - [Five small mistakes of `cp`, `mv` and `sync`](bugs/small-mistakes-of-cp-and-sync.md).

@@ -4,7 +4,8 @@
 //! it makes itself for a process that has been killed. It says which was the last only when it is too
 //! late to return an error. So both are read from `/proc`, while the `close` waits.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::Read;
 use std::sync::OnceLock;
 use std::time::{Duration, Instant};
 
@@ -66,6 +67,9 @@ const FEW_IDS: u32 = 64;
 
 /// How often to look again for processes that began during the last look.
 const MOST_LOOKS: usize = 8;
+
+/// What is needed of a file in `/proc` comes within so much.
+const MOST_BYTES: usize = 4096;
 
 const PF_EXITING: u64 = 0x4;
 const SIGNAL_BITS: u32 = 0x7f;
@@ -141,7 +145,10 @@ impl Processes for Procfs {
 
 /// A program's name need not be UTF-8.
 fn read(path: &str) -> Option<String> {
-    Some(String::from_utf8_lossy(&fs::read(path).ok()?).into_owned())
+    // These files give no size, so `fs::read` would take eight calls for each.
+    let mut bytes = Vec::with_capacity(MOST_BYTES);
+    File::open(path).ok()?.take(MOST_BYTES as u64).read_to_end(&mut bytes).ok()?;
+    Some(String::from_utf8_lossy(&bytes).into_owned())
 }
 
 /// The processes that may have begun between two moments.
@@ -149,7 +156,10 @@ fn begun_between(first: Moment, last: Moment) -> Vec<Thread> {
     let count = last.last_id.wrapping_sub(first.last_id);
     let is_recent = last.at - first.at < IDS_COME_ROUND_AFTER && first.last_id != 0;
     if is_recent && count <= FEW_IDS {
-        return (first.last_id + 1..=last.last_id).collect();
+        // An older process's new thread has no descriptors of its own, and a server's may share thousands.
+        let ids = first.last_id + 1..=last.last_id;
+        let is_older = |id| status(id, "Tgid:").is_some_and(|it| !ids.contains(&it));
+        return ids.clone().filter(|id| !is_older(*id)).collect();
     }
     let entries = fs::read_dir("/proc").into_iter().flatten().flatten();
     let all = entries.filter_map(|it| it.file_name().to_str()?.parse::<u32>().ok());
