@@ -89,8 +89,7 @@ impl Client {
         }
         let is_key_kept = options.key.is_some();
         let mut operation = Operation::put(self, options.key.take());
-        let mut body = Body::new(source, self, options.resume, options.live);
-        body.cadence = cadence;
+        let mut body = Body { cadence, ..Body::new(source, self, options.resume, options.live) };
         operation.doubt.body_may_change = body.backlog.is_none();
         let mut is_small = false;
         loop {
