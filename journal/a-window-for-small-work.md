@@ -42,6 +42,30 @@ The claims that were left came by two ways. Twelve slow trials with no wait for 
 A leader that serves 50 operations a second now reports its longest recent wait, and the callers' patience grows with the square of that. Sixteen times that wait still left three claims in three runs, after failures of 197, 766 and
 1,047 ms with waits of 9, 26 and 43. The price is that a busy leader on starved cores keeps a bad link for up to 6 s, and a link that is only slow for good.
 
+## A smaller window does not help
+
+One cluster on three cores of its own, whose gateways were restarted for each row. Thirty clients kept 7,680 calls in flight for 7 s, beside a modest client at 4% of the most. Each row is one run, in this order.
+The third setting is the delay of a tick that counts as a crowd. The fourth is a window that comes to rest at 1,280 permits a thread, and not at a million, so that a crowd cannot all start at once.
+
+| Least window | Slow, ms | Tick, ms | Rests low | The crowd's calls | Modest gets, p50 and p99, ms | Its puts | Chunks repaired |
+|---|---|---|---|---|---|---|---|
+| **320** | **20** | **3** | | 33,524 | 66, 811 | 138, 720 | 11 |
+| 160 | 20 | 3 | | 37,251 | 49, 382 | 119, 503 | 1 |
+| 80 | 20 | 3 | | 35,745 | 66, 643 | 127, 614 | 5 |
+| 160 | 20 | 0 | | 33,801 | 56, 835 | 96, 864 | 51 |
+| 80 | 20 | 0 | | 29,083 | 58, 585 | 100, 460 | 4 |
+| **320** | **20** | **3** | | 33,589 | 65, 325 | 153, 387 | 4 |
+| 80 | 10 | 0 | yes | 19,364 | 107, 1,384 | 150, 1,294 | 8 |
+| 160 | 20 | 0 | yes | 27,551 | 61, 313 | 127, 331 | 0 |
+| 320 | 20 | 0 | yes | 32,948 | 87, 1,622 | 189, 1,622 | 3 |
+| 40 | 10 | 0 | yes | 17,866 | 389, 1,466 | 423, 1,359 | 0 |
+| **320** | **20** | **3** | | 37,189 | 62, 471 | 149, 618 | 1 |
+
+No setting comes near 100 ms, and the smallest halve the goodput, so none was kept. We had guessed that the p99 came from the crowd's first second. But at ten times the load, every second had a p99 of 250 to 560 ms for puts.
+
+Gateways, storage nodes and the catalog each took about a third of the CPU. A gateway's own ticks took 2 to 96 ms, so it waits for a core as long as its requests do, and no order in its queue can hide that.
+The estimate of the usual time also swung between 12 and 160 ms within a second, and the window with it, from 320 to 1,133. A steadier estimate, and a share of the cores that is kept for gateways, were not tried.
+
 ## Open
 
 - The modest client still waits behind the window itself. With 48 calls in flight and no crowd, three cores had a p99 of 75 ms for puts and 60% of the most; with 240, 145 ms and all of it. So on that machine the two aims hardly meet.

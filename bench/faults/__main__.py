@@ -3,6 +3,7 @@
     python3 -m bench.faults table                     all 65 single faults, about 15 s each
     python3 -m bench.faults table 'leader:*' storage:pause+storage:pause --through go
     python3 -m bench.faults overload 2 10             so many times the load that it can serve
+    python3 -m bench.faults hedges                    the share of calls that are hedged with no fault
 
 The cluster has 3 gateways, 7 storage nodes, 2 shards and 2 keepers, with default timings. The table's
 columns are the longest wait of a small operation during the fault and after its mend, in ms, and the
@@ -19,7 +20,7 @@ import signal
 import sys
 import traceback
 
-from . import overload, table
+from . import hedges, overload, table
 from .faults import FAULTS
 
 
@@ -41,7 +42,11 @@ def main() -> int:
     crowd.add_argument("--cores", type=int, default=1, help="that all the servers share")
     crowd.add_argument("--seconds", type=int, default=12)
     crowd.add_argument("--stolen", type=float, default=0, help="the share of each machine's time")
-    for scene in (faults, crowd):
+    calm = scenes.add_parser("hedges")
+    calm.set_defaults(scene=hedges.main)
+    calm.add_argument("--seconds", type=int, default=30)
+    calm.add_argument("--scale", type=float, default=1, help="multiplies the rates")
+    for scene in (faults, crowd, calm):
         scene.add_argument("--members", type=int, choices=(3, 5), default=3)
     options = parser.parse_args()
 
