@@ -874,6 +874,7 @@
 - [Calls, hedges, stems and the pacer meet every suite](runs/calls-hedges-and-stems-meet-every-suite.md). Build the program before a change lands: clippy does not see every error.
 - [What plain calls, hedges and stems cost together](runs/cost-of-calls-hedges-and-stems.md).
 - [What an operation costs, with the pacer and longer slices](runs/cost-with-the-pacer-and-longer-slices.md).
+- [Every reproduction of an earlier bug, against 0.2.0](runs/every-reproduction-again.md).
 - [The first fixes of 195dfb0a: what they cost, and what is not yet shown](runs/first-fixes-of-195dfb0a.md).
 - [The first trial of the archive by someone who did not write it](runs/first-trial-of-the-archive.md). An archive that nobody checks must distrust every disk that may be old.
 - [The fourth fixes of 195dfb0a: what they cost, and what is not yet shown](runs/fourth-fixes-of-195dfb0a.md).

@@ -79,7 +79,10 @@ The price is that an upload which declares its size and then stalls holds a stri
 The first ten-minute run of `bench.disks zone` shared its cores with some 500 runnable threads, and its gateways waited for a core thirty times as long as they ran.
 Small p99 was 45 s before any fault. While the zone was down, 2,245 of 131,016 calls failed. None did in the other stages, no answer was wrong, and no chunk was lost.
 Such a run says nothing of speed. In three shorter ones, with the zone down for under a minute, no call failed, but calm p99s of 10 ms to 3 s hid any effect of the faults.
-Whether small p99 stays within twice its usual value is not known.
+
+Two more ran on `fb6e23aa`, with eight cores that compilers and the simulator took over meanwhile. The kernel shares cores between terminal sessions first, so those jobs' low
+priority counted for nothing. In the first, the load generator waited for a core 18 times as long as it ran: 13 calls failed, and 43,058 were unfinished at the end of the ten minutes.
+In the second no call of 498,000 failed. Its cores were free only until the zone had been dead for a minute. Until then the p99 of small gets was 3.6 ms with all zones and 3.3 without one.
 
 `bench.disks decode` ran on as busy a machine. Its three pairs, with all zones and then without one:
 
