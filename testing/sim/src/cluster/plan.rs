@@ -13,6 +13,8 @@ use super::faults::Kind;
 use super::load::Neighbour;
 use super::{network, zones};
 
+pub(super) const SHORT_RETRY_WINDOW: Duration = Duration::from_secs(5);
+
 #[derive(Debug)]
 pub(super) struct Plan {
     pub(super) size: Size,
@@ -261,7 +263,7 @@ impl Settings {
             grace: dice.millis(&[500, 3000]),
             dead_after: dice.millis(&[1000, 3000, 60_000]),
             abandon_after: dice.millis(&[1000, 4000, 8000]),
-            retry_window: dice.millis(&[5000, 900_000]),
+            retry_window: dice.pick(&[SHORT_RETRY_WINDOW, Duration::from_secs(900)]),
             scrub_pause: dice.millis(&[3000, 6000]),
             audit_rate: dice.pick(&[1, 2000]),
             share_after: Duration::ZERO,

@@ -85,6 +85,29 @@ impl World {
         self.require_service("after a leap past a tail")
     }
 
+    /// No witness hears the leader, and nor does one follower of two. The other then forgets, and those two leap.
+    /// A write that needs no proof must not have been answered meanwhile.
+    pub(super) fn leap_past_writes_without_notes(&mut self) -> Verdict {
+        let leader = self.leader().map_or(0, |it| it.0);
+        let (lagging, forgetful) = ((leader + 1) % 3, (leader + 2) % 3);
+        self.note(format_args!("NO NOTES; m{} lags, and m{} forgets", lagging + 1, forgetful + 1));
+        self.leaders = Some(Default::default());
+        self.members[leader].frozen = (0..NODES).collect();
+        self.members[lagging].is_cut_off = true;
+        let copy = self.disk(forgetful);
+        self.run_for(ELECTION_TIMEOUT)?;
+        self.crash(leader);
+        self.put_in(forgetful, copy);
+        (self.members[lagging].is_cut_off, self.members[leader].is_cut_off) = (false, true);
+        self.start_all_but(&BTreeSet::new());
+        self.run_for(OUTAGE)?;
+        self.members[leader].is_cut_off = false;
+        self.freeze(&BTreeSet::new());
+        self.require_service("after a leap past writes without notes")?;
+        self.leaders = None;
+        Ok(())
+    }
+
     /// Runs until a leader has just been elected, or has served. Its last writes may get no notes.
     fn go_on_without(&mut self, away: &[usize], must_serve: bool) -> Verdict {
         let leads = |it: &Self| it.leader().is_some_and(|(seat, _)| !away.contains(&seat));

@@ -68,6 +68,8 @@ impl World {
                 self.lose_minorities()?;
             } else if self.members.len() == 3 && round == 0 && self.rng.chance(0.3) {
                 self.leap_past_a_tail()?;
+            } else if self.members.len() == 3 && round == 0 && self.rng.chance(0.5) {
+                self.leap_past_writes_without_notes()?;
             }
             if self.members.len() > 1 && self.rng.chance(0.05) {
                 return self.fork();

@@ -55,8 +55,9 @@ pub(super) use self::neighbours::Neighbour;
 pub(super) use self::scripts::try_everything;
 use super::ledger;
 use super::machine::watch_budget;
-use super::plan::{Load, Plan};
+use super::plan::{Load, Plan, SHORT_RETRY_WINDOW};
 use super::verdict::{Check, count, require};
+use crate::kernel;
 
 pub(super) const TENANT: &str = "farm";
 /// The one that the history is about.
@@ -202,7 +203,17 @@ pub(super) async fn read_back(client: &Client) {
 
 pub(super) async fn delete_everything(client: &Client) {
     let delete = async |(bucket, name): (String, String)| {
-        let deleted = client.delete(&bucket, &name, DeleteOptions::default()).await;
+        let (send, began) =
+            (|| client.delete(&bucket, &name, DeleteOptions::default()), kernel::now());
+        let mut deleted = send().await;
+        // Beside a slow disk, a call may outlast a window that has been cut to seconds. Its receipt is then gone.
+        let has_expired = |error: &keelhaul_client::Error| {
+            error.is_outcome_unknown() && error.cause_kind() == ErrorKind::KeyExpired
+        };
+        if kernel::now() - began > SHORT_RETRY_WINDOW && deleted.as_ref().is_err_and(has_expired) {
+            count("ending: a delete outlasted its key");
+            deleted = send().await;
+        }
         require!(deleted.is_ok(), Check::Recovery, "{name} cannot be deleted: {deleted:?}");
     };
     futures::stream::iter(objects(client).await).for_each_concurrent(PARALLEL_CALLS, delete).await;
