@@ -93,4 +93,4 @@ In the second no call of 498,000 failed. Its cores were free only until the zone
 
 Arithmetic gives 2.33 bytes. The rest is likely hedged reads.
 
-Sixteen seeds of `--in-zones` passed. Its four mutants have not been run, and [a test of fixed seeds](patches/zones-simulator-seeds.patch) is not in the suite yet.
+Sixteen seeds of `--in-zones` passed. The suite has fixed seeds of it, and each of its four mutants is noticed.

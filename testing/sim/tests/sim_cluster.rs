@@ -1,9 +1,11 @@
 //! A short run of the cluster simulator. `make sim` is the long one.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use keelhaul_sim::for_each_seed;
+use keelhaul_sim::{TUNABLES, for_each_seed};
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_keelhaul-sim");
 const FIXED: [u64; 6] = [0, 1, 2, 3, 4, 5];
@@ -25,7 +27,7 @@ fn build_checker() {
 fn simulate(seed: u64, level: &str, defect: &str) -> Output {
     build_checker();
     let mut command = Command::new(PROGRAM);
-    command.args(["history", &seed.to_string(), "--trace", level]);
+    command.envs([TUNABLES]).args(["history", &seed.to_string(), "--trace", level]);
     command.env("KEELHAUL_DEFECT", defect).output().expect("the simulator")
 }
 
@@ -47,6 +49,11 @@ fn require_pass(seeds: &[u64]) {
 #[test]
 fn a_cluster_keeps_its_promises_under_faults_and_recovers_after_them() {
     require_pass(&FIXED);
+}
+
+#[test]
+fn a_cluster_keeps_its_promises_in_more_histories() {
+    require_pass(&[7, 8, 9, 10, 11, 12, 13, 14]);
 }
 
 #[test]
@@ -81,34 +88,51 @@ fn a_lost_record_is_caught() {
     assert_eq!(report["violation"][0], "NoLoss", "{lost} saved objects are gone");
 }
 
+/// Each of `events` must happen in some history.
+fn require_focus(flag: &str, seeds: Range<u64>, events: &[&str]) {
+    build_checker();
+    let run = |seed: u64| {
+        let mut command = Command::new(PROGRAM);
+        command.envs([TUNABLES]).args(["history", &seed.to_string(), flag]);
+        report(&command.output().expect("the simulator"))
+    };
+    let mut counts = BTreeMap::from_iter(events.iter().map(|it| (*it, 0)));
+    for_each_seed(seeds, 2, run, |seed, report| {
+        let (violation, replay) = (&report["violation"], format!("SEED={seed} SIM={flag}"));
+        assert!(violation.is_null(), "{violation}\nreplay it with: make sim SEEDS=1 {replay}");
+        for (event, count) in &mut counts {
+            *count += report["counts"][event].as_u64().unwrap_or(0);
+        }
+    });
+    assert!(counts.values().all(|count| *count > 0), "{counts:?}");
+}
+
 #[test]
 fn p1_h_restarts_in_turn_cost_no_pass_and_hasty_ones_hide_no_loss() {
-    let run = |seed: u64| {
-        let arguments = ["history", &seed.to_string(), "--only-restarts"];
-        report(&Command::new(PROGRAM).args(arguments).output().expect("the simulator"))
-    };
-    for_each_seed(0..2, 2, run, |seed, report| {
-        assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
-    });
+    require_focus("--only-restarts", 0..8, &["restarts: every machine had its turn"]);
 }
 
 #[test]
 fn o_80_a_gateway_that_half_works_delays_no_call_and_no_write_takes_effect_twice() {
-    build_checker();
-    let run = |seed: u64| {
-        let arguments = ["history", &seed.to_string(), "--only-grey"];
-        report(&Command::new(PROGRAM).args(arguments).output().expect("the simulator"))
-    };
-    let mut races =
-        ["race: put", "race: delete", "race: with a condition", "an upload has moved in time"]
-            .map(|it| (it, 0));
-    for_each_seed(0..4, 2, run, |seed, report| {
-        assert!(report["violation"].is_null(), "seed {seed}: {}", report["violation"]);
-        races
-            .iter_mut()
-            .for_each(|(it, count)| *count += report["counts"][*it].as_u64().unwrap_or(0));
-    });
-    assert!(races.iter().all(|(_, count)| *count > 0), "{races:?}");
+    let races =
+        ["race: put", "race: delete", "race: with a condition", "an upload has moved in time"];
+    require_focus("--only-grey", 0..4, &races);
+    require_focus("--only-grey", 4..12, &[]);
+}
+
+#[test]
+fn p1_pieces_that_share_zones_survive_the_loss_of_one() {
+    require_focus("--in-zones", 0..4, &["zones: one was down under load"]);
+}
+
+#[test]
+fn p1_pieces_that_share_zones_survive_the_loss_of_one_in_more_histories() {
+    require_focus("--in-zones", 4..8, &[]);
+}
+
+#[test]
+fn p1_no_rollback_of_the_catalog_denies_a_confirmed_write() {
+    require_focus("--only-rollbacks", 0..4, &["rollback: every member lost its disk"]);
 }
 
 /// Runs the first `seeds` on every core, as `make sim` does.
