@@ -15,8 +15,8 @@ const RACE: &str = r#"
     clients = 3
     keys = [{ name = "k", count = 4, prefill = true, size = { fixed = "1KB" } }]
     class = [
-        { name = "put", keys = "k", op = "put", streams = 1, rate = 30.0 },
-        { name = "get", keys = "k", op = "get", streams = 1, rate = 30.0 },
+        { name = "put", keys = "k", op = "put", streams = 8, rate = 30.0 },
+        { name = "get", keys = "k", op = "get", streams = 8, rate = 30.0 },
     ]
 "#;
 

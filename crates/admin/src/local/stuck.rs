@@ -6,7 +6,7 @@ use keelhaul_keeper::status::Report;
 use tokio::time::timeout;
 
 use super::Cluster;
-use crate::timers::ANSWER_TIMEOUT;
+use crate::timers::{ANSWER_TIMEOUT, PROCESS_TIMEOUT};
 
 /// What the root shard has said of itself.
 #[derive(Debug)]
@@ -48,7 +48,7 @@ impl Cluster {
             return Ok(());
         }
         *waits_since = Some(since);
-        if named.is_empty() || since.elapsed() > 2 * ANSWER_TIMEOUT {
+        if named.is_empty() || since.elapsed() > PROCESS_TIMEOUT / 2 {
             return Err(Stuck(problem.clone()));
         }
         Ok(())
