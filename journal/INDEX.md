@@ -884,6 +884,7 @@
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of the tests that changed after `5bd4df9f`](runs/second-reading-after-5bd4df9f.md). Which changed tests asked for less, and what was restored.
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).
+- [New seeds and every mutant, for 0.2.0](runs/seeds-and-mutants-of-0.2.0.md).
 - [The pacer and the hedges on sixteen machines](runs/sixteen-machines.md). The pacer took a real network's jitter for a queue.
 - [The archive meets every suite](runs/the-archive-meets-every-suite.md). Run every suite before a change of format lands, not after.
 - [Four trials of the pacer's reserve on sixteen machines](runs/the-reserve-on-sixteen-machines.md). On a network of tunnels, delay varies as much as its mean at every load.

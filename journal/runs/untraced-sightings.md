@@ -26,4 +26,4 @@ These are from the builds that became 0.2.0, with 400 to 750 threads waiting for
 | `recover` ended by a signal, in one of 20 runs of the test that stops and continues it. | |
 | With one zone of three down for ten minutes, 2,245 of 131,016 calls failed. None was wrong. | Three shorter runs had no failure. |
 | Beside 9,600 stand-ins for disks, the lead changed four times during a rebuild. | |
-| Seed 14 of the simulator failed: the lead went round the members beside one slow storage disk. | That was before a busy leader kept its lead for longer. |
+| Seed 14 of the simulator failed: the lead went round the members beside one slow storage disk. | It came again. [The failure was the simulator's own](seeds-and-mutants-of-0.2.0.md#seed-14), but why the lead moves is only guessed. |
