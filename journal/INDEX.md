@@ -151,6 +151,7 @@
 - [Bulk that is backed up cannot take the memory of small requests](small-requests-under-overload.md). An overloaded gateway used to collapse.
 - [A client that is short of memory drops a stalled download's unread blocks](stalled-downloads.md). Bytes that have arrived cannot be taken back in any other way.
 - [Connections that show no credentials are evicted, oldest first](strangers.md). 4,000 silent sockets had locked clients out.
+- [A gateway tells its clients that bulk is waiting its turn, and the reserve grows for fewer reasons](telling-clients-of-the-wait.md).
 - [A lone tenant may fill a gateway, but memory above that is kept for others](tenant-shares.md). Slots and connections cannot be taken back.
 - [What a request asks for after it has been admitted](what-is-asked-after-admission.md).
 - [Keelhaul has its own protocol, and not HTTP/2 or QUIC](why-not-http2-or-quic.md). Neither lets a receiver take credit back, so a stalled stream either freezes its connection or holds memory.

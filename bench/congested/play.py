@@ -40,7 +40,7 @@ def play(scene: Scene, work: Path, keep: Path | None) -> Figures:
     """Runs one scene. Its processes, namespaces and files all end with this process."""
     Path("/run/netns").mkdir(exist_ok=True)
     for folder in Path("/run/netns"), work:
-        run(["mount", "-t", "tmpfs", "-o", "size=8g", "tmpfs", folder])
+        run(["mount", "-t", "tmpfs", "-o", "size=24g", "tmpfs", folder])
     os.environ.update(NO_PROXY="*", no_proxy="*")
     os.environ.update(AWS_EC2_METADATA_DISABLED="true", AWS_REGION="us-east-1")
     os.environ.pop("AWS_CA_BUNDLE", None)

@@ -2,7 +2,7 @@
 
 Busy cores made the pacer look up to 25 times worse than [it is on quiet ones](../../docs/benchmarks/congested.md). They also hid a fault: with enough CPU, 2,400
 connections that all begin flat out keep the queue full. Release builds from before and after the reserve had a p99 of 3.5 to 5.6 s there, on twelve cores, and
-0.7 s in a run of 20 s. So it is probably credit that was given before the queue was found, which takes that long to spend. That has not been traced.
+0.7 s in a run of 20 s. So it is probably credit that was given before the queue was found, which takes that long to spend. [That guess was wrong](../telling-clients-of-the-wait.md).
 
 ## Before the reserve
 
