@@ -33,7 +33,9 @@ mapping is refused. Nor can any mount tell that a writer which closes its file p
 share no pages, and `stat` and `fstat` disagree, at which `cp` gives up. So we answer `ESTALE`, and give a new inode to that thread's second lookup.
 The shared pages are the likely reason why 20 stills fetch 25 MB, and not the throwaway's 67; we did not time the two apart.
 
-## Figures
+## The first figures
+
+[The current ones](../docs/benchmarks/folders.md) are in the documents.
 
 A 1 GB ProRes master, a cluster with seven storage nodes in memory, and six cores for all. This build had its assertions on, and other cores were busy,
 so trust only the ratios. Each is the median of three alternating runs, with the worst. rclone and s3fs went through a local front.
@@ -55,6 +57,28 @@ and 4.1 to save. The lookup is a head and a list, at once. Remembering that a fo
 With 1,000 files stalled after 2 MiB each and `--memory 64MiB`, the heap was 40 MiB, and 67 just after a fast read beside them. Small reads had a p99 of 6 to 8 ms, and 7
 with none stalled. All 1,000 were readable 45 s after their object was replaced, with a `grace` of 8 s.
 
+## Where a small put's time goes
+
+We traced 500 puts of 8 KB in turn, on busy cores. Of 5.0 to 5.9 ms each, the open took 1.9 to 2.2, the write 0.2, and the close 3.0 to 3.5. `keelhaul cp -j1` took
+3.0 to 3.9 in the same minutes. So the close is the cluster's own put, and the open is the lookup that the kernel makes before it creates a file. `run` pays the same two: the lookups during the job, and the puts after it.
+rclone's figure is not only that of its cache: it is timed until the cluster has every file, and its writer ends 0.1 to 0.3 s before that. It is quick because it asks nothing at an open, and saves four files at once.
+To be twice as quick, a whole file would have to take less than half of one put.
+
+| Change | Its own gain |
+|---|---|
+| A call's requests are sent from the thread that took it from the kernel | 18 wake-ups a put became 14. The time did not change: 3.91 s, and 3.92. |
+| A close passes over the new threads of older processes, and reads each file of `/proc` in two calls | None that we could see on a calm machine. Beside a process with 500 descriptors that starts a thread every 2 ms, the mount's CPU for a put fell from 20-30 ms to 1.8-2.4. |
+
+| Not built | Why not |
+|---|---|
+| Return from `close` before the save | It is the promise. |
+| Remember for a second that a name is absent, or that a folder has no subfolders | An open could miss the latest write. |
+| Read the caller's flags from `/proc/ID/syscall`, and look nothing up for `O_TRUNC` | It cannot tell the last name of a path from the others, needs the right to trace, and would let a file hide a folder. The put alone is still too slow. |
+| Under `run`, save several files at once | A playlist could appear before its segments. |
+| Under `run`, stage each small file as a part while the job works | The completions would still go in turn, and the catalog would have three commits for each file. |
+
+An ordered batch of commits would mend `run`, but it is a new operation, and one that spans shards.
+
 ## Wrong guesses
 
 - **`PF_SIGNALED` shows a killed process.** Every other thread of a program that exits with 0 has it too, so a sound writer with several threads lost its file.
@@ -67,6 +91,8 @@ with none stalled. All 1,000 were readable 45 s after their object was replaced,
 - **To abandon an upload, abort it if it has begun.** A writer that died while the upload was being created left it open. One task now owns each upload from before its start.
 - **Half of `--memory` for reading ahead, and half for the client.** That left nothing for the allocator, and the heap reached 75 MiB of 64. The figures
   above had a quarter and a half. The client now has three eighths, and the heap then reached 59.
+- **With those shares, the heap stays within `--memory`.** With 1,000 different objects open and a fast reader beside them, it reached 71 MiB of 64. The allocator keeps what each
+  thread has freed for a second. Reading ahead now takes its buffers from one pool, and the same scene reached 35. The time to read a master did not change: 1.25 s, and 1.26.
 - **FUSE's `auto_unmount` cleans up after a kill.** Without root it needs fusermount 3.15, and Debian 12 has 3.14. A shell on a pipe does it, and kills the job too.
 
 ## The simulator
