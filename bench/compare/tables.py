@@ -15,6 +15,10 @@ LEGEND = (
     " gateway's memory is resident plus kernel socket memory, of the largest gateway."
 )
 
+# The page has these figures. The saved results have all of them.
+SHOWN = """get_p99_ms put_p99_ms delivered ops_s mb_s bulk_get_mb_s cpu_us_op cpu_s_gb peak_mib
+reconnect_max_s errors wrong""".split()
+
 # These figures get a row for the control as well.
 CONTROLLED = ["get_p99_ms", "put_p99_ms", "bulk_get_mb_s"]
 
@@ -42,11 +46,11 @@ def spread(found: list[float]) -> str:
 def workload_table(trials: list[dict]) -> list[str]:
     systems = distinct(trials, "system")
     rows = [["", *(SYSTEMS[system].TITLE for system in systems)], ["---"] * (len(systems) + 1)]
-    for key, figure in FIGURES.items():
+    for key in SHOWN:
         for control in [False, True] if key in CONTROLLED else [False]:
             if values(select(trials, control=control), key):
                 cells = [cell(select(trials, system=s, control=control), key) for s in systems]
-                rows.append(["... in the control" if control else figure.title, *cells])
+                rows.append(["... in the control" if control else FIGURES[key].title, *cells])
     return ["| " + " | ".join(row) + " |" for row in rows]
 
 

@@ -2,7 +2,7 @@
 
 This is about [work that has not landed](../unlanded-speed-work.md).
 
-[The benchmarks' page](../../docs/benchmarks.md) has the method, the medians and the targets. These are its runs, in the order of
+[The benchmarks' page](../../docs/benchmarks.md) has the method, and [later runs](beside-the-peers.md) have replaced these. They are in the order of
 their rounds. The product was that of `1dc29a3b`. After it, a change to how the keeper evens out disks was reverted, and nothing was measured again.
 
 ## Three versions
