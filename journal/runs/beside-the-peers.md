@@ -1,10 +1,10 @@
 # Beside the peers, the first version and `5bd4df9f`
 
-These are the runs behind [the benchmarks' page](../../docs/benchmarks.md). They took three virtual machines of 32 EPYC cores, which ran nothing else.
+These are the runs behind [the benchmarks' page](../../docs/benchmarks.md). They took four virtual machines of 32 EPYC cores, which ran nothing else.
 The build was `make build`. Each cell has its runs in order. A *turn* is a few minutes of runs, and is *disturbed* if the machine's cores waited
 for their host's for over a tenth of their CPU time.
 
-The comparison with `5bd4df9f` was disturbed in four turns of six, so it settles nothing. `make tuned`, the libraries' rows, `one-connection`, `storm` and `farm-full` were not run.
+The comparison with `5bd4df9f` was disturbed in four turns of six, so it settles nothing, and three of its rows were run again. `make tuned`, the libraries' rows, `one-connection`, `storm` and `farm-full` were not run.
 
 ## `make bench`, at `fb6e23aa`
 
@@ -72,6 +72,20 @@ The same turns compared `eff39bb` with `fb6e23aa`. The page's median and range g
 | | p50, ms | 2.27, 2.62, 2.70 | 2.69, 3.76, 3.20 |
 
 No call failed. The gain in `small-get` is not to be believed: `5bd4df9f` made 85,000 a second [on a quiet machine](cost-with-the-pacer-and-longer-slices.md).
-A lone put on disk may cost 5% more than it did, and **that has not been shown.** It was 16 to 44% dearer in each pair, so it is the first row to run again.
+A lone put on disk was 16 to 44% dearer in each pair, where 5% is allowed. So three rows ran again on a fourth machine, and no turn waited over 0.5%:
+
+| Workload | Figure | `5bd4df9f` | `290f9948` | Ratio of medians |
+|---|---|---|---|---|
+| `small-get` | CPU, us | 89.4, 90.0, 91.6 | 89.6, 86.2, 92.1 | 1.00 |
+| | A second | 86577, 84089, 84718 | 73962, 76263, 71180 | **0.87** |
+| | p99, ms | 2.64, 2.88, 2.65 | 3.25, 3.12, 3.41 | **1.23** |
+| `small-put` | CPU, us | 584, 522, 554 | 461, 427, 429 | 0.77 |
+| | A second | 23524, 26934, 25324 | 25683, 26600, 26214 | 1.04 |
+| | p99, ms | 9.92, 8.45, 9.09 | 8.89, 8.45, 8.32 | 0.93 |
+| `lone-put`, on disk | CPU, us | 3943, 4382, 4343 | 4854, 3826, 4198 | 0.97 |
+| | p50, ms | 2.50, 2.77, 2.78 | 2.98, 2.50, 2.59 | 0.94 |
+| | p99, ms | 3.57, 3.90, 4.08 | 4.93, 3.79, 4.58 | **1.17** |
+
+The lone put's medians are within the 5%, but its runs differ by more than that. `small-get` is slower in every run.
 
 **Topic:** Testing and measuring.
