@@ -882,7 +882,7 @@
 - [The fourth fixes of 195dfb0a: what they cost, and what is not yet shown](runs/fourth-fixes-of-195dfb0a.md).
 - [Full links, timed on busy cores](runs/full-links-on-busy-cores.md).
 - [The mutants of the proof, on `82ad3e2c` and after the leap](runs/mutants-of-the-proof.md).
-- [The pacer on sixteen machines whose gateways have narrow links](runs/narrow-links-on-sixteen-machines.md). Whether pacing holds where a link, and not CPU, is the ceiling.
+- [The pacer on sixteen machines whose gateways have narrow links](runs/narrow-links-on-sixteen-machines.md). Where a link is the ceiling, pacing holds on separate machines.
 - [The second fixes of 195dfb0a: what they cost, and what is not yet shown](runs/second-fixes-of-195dfb0a.md).
 - [A second reading of the tests that changed after `5bd4df9f`](runs/second-reading-after-5bd4df9f.md). Which changed tests asked for less, and what was restored.
 - [A second reading of 18 checks that had become less strict](runs/second-reading-of-laxer-checks.md).

@@ -38,7 +38,7 @@ One slow upload of 12,823 failed in that run, with `Superseded`. The checker acc
 The farm must hold 15 GB/s for three minutes, at 80% or more of the ceiling, with the p99 of small operations within three times the control's, and then pass the checker through five faults.
 Only about 900 cores can say, since 2,400 connections and some 70 gateways then share each storage node's link with no common window.
 
-**It has not been run.** It is worth its cost only once sixteen machines keep their p99, and [they do not yet](runs/the-reserve-on-sixteen-machines.md).
+It is worth its cost only once the pacer sees the queue between sixteen machines, and [it now does](runs/narrow-links-on-sixteen-machines.md).
 `python3 -m bench.machines farm` has the schedule. Its rehearsal had 14 loopback addresses for machines, 8 connections, and a kill and restart of two machines, and the checker passed.
 The plan is 6 machines for 8 shards, 66 gateways, 110 storage nodes and 74 clients. Each run writes about 2 TB, so the steady one and the one with faults need a new cluster each.
 
