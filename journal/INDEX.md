@@ -244,6 +244,7 @@
 - [Each of the ten steps was built, and each missed a target](targets-and-results.md). The targets beside what was measured, and the seeds that still fail.
 - [The tests run side by side, apart from the fault suite](test-time.md). Most of them wait, and the fault suite computes.
 - [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md). Three audits that only broke machines had missed twelve faults.
+- [Most tests that failed by chance had not set their scene](tests-that-failed-by-chance.md). Overloaded cores bring out a test's hidden assumptions.
 - [The farm was run once, at the load that its network could carry](the-large-run.md). It stayed correct through twelve faults, and our short runs had counted bytes that never left the clients.
 - [A month is run as ten turnovers of very small disks](the-month.md). No run had kept full disks turning over through faults.
 - [Does a cluster carry the farm's 15 GB/s?](the-whole-farm.md). The farm at its full speed, and through faults.
@@ -889,6 +890,7 @@
 - [New seeds and every mutant, for 0.2.0](runs/seeds-and-mutants-of-0.2.0.md).
 - [The pacer and the hedges on sixteen machines](runs/sixteen-machines.md). The pacer took a real network's jitter for a queue.
 - [The archive meets every suite](runs/the-archive-meets-every-suite.md). Run every suite before a change of format lands, not after.
+- [The whole farm, with and without pacing](runs/the-paced-farm.md). On noisy machines the pacer saves small operations, and starves the downloads of the worst gateways.
 - [Four trials of the pacer's reserve on sixteen machines](runs/the-reserve-on-sixteen-machines.md). On a network of tunnels, delay varies as much as its mean at every load.
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
 - [Two mutants that the simulator had stopped noticing](runs/two-surviving-mutants.md).

@@ -40,6 +40,6 @@ Only about 900 cores can say, since 2,400 connections and some 70 gateways then 
 
 It is worth its cost only once the pacer sees the queue between sixteen machines, and [it now does](runs/narrow-links-on-sixteen-machines.md).
 `python3 -m bench.machines farm` has the schedule. Its rehearsal had 14 loopback addresses for machines, 8 connections, and a kill and restart of two machines, and the checker passed.
-The plan is 6 machines for 8 shards, 66 gateways, 110 storage nodes and 74 clients. Each run writes about 2 TB, so the steady one and the one with faults need a new cluster each.
+[The run itself](runs/the-paced-farm.md) missed its targets. Each run writes about 2 TB, so each needs new data folders. Allow ten minutes more for the read-back, in which every client machine reads all the masters.
 
 **Topic:** Testing and measuring. The farm at its full speed, and through faults.

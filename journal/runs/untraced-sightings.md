@@ -19,11 +19,9 @@ These are from the builds that became 0.2.0, with 400 to 750 threads waiting for
 | Sighting | What is known |
 |---|---|
 | `bursts::o_91` had more than one chunk, `bursts::o_93` had an early checkpoint, and `p1_b_the_manifest_of_coded_parts` had a part as copies. | A stripe that is 2 s late is sealed short. |
-| `p4_d_a_paused_download_that_has_lost_its_stream` twice waited in vain for a deleted version to go. | |
-| `p1_a_restore_finds_an_overwrite` still had 2,626 chunks for 1,000 names. | Each attempt that is given up keeps its chunk for longer. |
-| `parts::the_objects_by_which_parts_meet` left 87 of 595 calls unanswered. | Its puts go one at a time, so they must take under 140 ms. |
-| `p5_j_with_every_slot_taken` got an unknown outcome, and not `Busy`. | |
+| `p4_d_a_paused_download_that_has_lost_its_stream` waited in vain for a deleted version to go. | Once the keepers were too starved to keep their lease. Its own reads may also have kept the version, so it now rests between them. |
 | `recover` ended by a signal, in one of 20 runs of the test that stops and continues it. | |
 | With one zone of three down for ten minutes, 2,245 of 131,016 calls failed. None was wrong. | Three shorter runs had no failure. |
 | Beside 9,600 stand-ins for disks, the lead changed four times during a rebuild. | |
 | Seed 14 of the simulator failed: the lead went round the members beside one slow storage disk. | It came again. [The failure was the simulator's own](seeds-and-mutants-of-0.2.0.md#seed-14), but why the lead moves is only guessed. |
+| `test_a_rolling_restart_behind_haproxy_loses_no_segment` failed twice at a load of over 700: once with four answers of 503, and once with a playlist that did not end within 30 s. | |
