@@ -367,7 +367,9 @@ def stalled_http_clients(nemesis):
         nemesis.claim([112], grown < 256 + 150 // 4, f"150 stalled clients took {grown} MiB")
         for answer in stalled[::50]:
             data = b"".join(iter(lambda it=answer: it.read(MIB), b""))
-            nemesis.claim([6, 112], data == body(1, 16 * MIB), "a stalled client was cut off")
+            is_right = body(1, 16 * MIB).startswith(data)
+            nemesis.claim([6], is_right, "a stalled client got wrong bytes")
+            nemesis.claim([112], len(data) == 16 * MIB, f"a stalled client got {len(data)} bytes")
 
 
 @fault(93)
