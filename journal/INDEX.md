@@ -872,6 +872,7 @@
 ### Testing and measuring
 
 - [The audit of hedges, lines, the pacer, stems and folders](runs/audit-of-hedges-the-pacer-and-folders.md). Judge a pacer by the uploads that fail, and not only by the small calls that it speeds up.
+- [The audit of the last build](runs/audit-of-the-last-build.md). A check must tell a short answer from a wrong one, and a bug needs a control on the earlier build.
 - [The audit of zones, upgrades and the pacer](runs/audit-of-zones-upgrades-and-the-pacer.md). A scene must show that it has met its feature, and a pacer needs a busy client as well as a full link.
 - [Beside the peers, the first version and `5bd4df9f`](runs/beside-the-peers.md).
 - [Calls, hedges, stems and the pacer meet every suite](runs/calls-hedges-and-stems-meet-every-suite.md). Build the program before a change lands: clippy does not see every error.
