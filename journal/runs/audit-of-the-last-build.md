@@ -38,7 +38,9 @@ Overloaded cores are the likely cause of all but the first and 85, but none was 
 | `290f9948` | `zones` | 2 of 3 |
 | `fb6e23aa` | `three` | 14 of 40 |
 
-So it is no new bug. The first sighting's check could not tell a short answer from a wrong one, which is why it counts against 6 and 9. It now can, and in the 43 repeats on `290f9948` every byte was right.
+The two repeats on `290f9948` (seeds 583672 and 583705) are not in the counts above. They also broke 7, 11, 69, 74, 75, 172 and 174 by slowness, and 85 by one live upload that failed, which is not traced.
+
+The cut is no new bug. The first sighting's check could not tell a short answer from a wrong one, which is why it counts against 6 and 9. It now can, and in the 43 repeats on `290f9948` every byte was right.
 
 The front's log, at `debug`, says only that the body failed. One guess, which is not tested: hyper stops polling a body while `Download::next` is waiting. That call's clock then runs through the stall.
 It would take a slow cluster to be waiting just then. The bug has no expected failure yet. `--faults stalled-http-clients` shows it on busy cores.
