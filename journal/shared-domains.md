@@ -74,6 +74,21 @@ upload wait for its slow ones, so that rule stays.
 
 The price is that an upload which declares its size and then stalls holds a stripe for 2 s.
 
+## A zone's loss on free cores
+
+This is one run of `bench.disks zone --down-s 300` on `290f9948`. All 27 nodes and the load shared eight cores, with the disks in memory. No call of 288,417 failed, and no chunk was lost.
+
+| Stage | p99 of small gets, ms | Of small puts |
+|---|---|---|
+| All zones, at the end | 4.0 | 7.7 |
+| A zone dies | 4.4 | 8.1 |
+| It stays down, until five minutes | 4.1 | 6.9 |
+| And a disk | 2.7 | 4.5 |
+| They return, and are whole after 21 s | **95** | **152** |
+
+**Catching up misses the aim of twice the usual p99.** It was not traced. Seven nodes start and repair at once, on the gateways' cores, which may be the cause.
+The first calm stage had a p99 of 5 s, since other work still had the cores, so the last stands for the usual.
+
 ## Runs on a starved machine
 
 The first ten-minute run of `bench.disks zone` shared its cores with some 500 runnable threads, and its gateways waited for a core thirty times as long as they ran.
