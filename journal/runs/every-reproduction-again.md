@@ -60,4 +60,22 @@ would have with the first trial of stems too. To give it one would move stored r
 
 `growth.py map --disks 10000` gave no figure on busy cores: the CPU of a change came out below zero.
 
+## Again on `290f9948`
+
+This is the last commit that changes the product. Up to 40 scripts ran at a time, on cores for which 400 to 1,300 threads waited, and time ran out.
+
+| Scripts | Right at once | On a second run | Once adapted | Not run | Others |
+|---|---|---|---|---|---|
+| 27 for the bugs of `5bd4df9f` | 23 | 2 | | 2 | |
+| 2 for recoveries, and 4 for zones | 2 | | | 3 | Three machines took 2.21 times the bytes, as on busy cores before. |
+| 256 for the bugs of `195dfb0a` | 235 | 9 | 5 | 4 | Two could not set their scenes. A mirror in 32 parts lagged too long, twice. |
+| 137 older ones | 107 | 13 | 6 | 1 | Two could not set their scenes, and eight are not judged, as above. |
+
+Those that were not right here were right on `fb6e23aa`, but for the gateway of 64 MiB. The scripts of growth did not run again. None of these first runs was traced:
+
+- A live upload failed with "no such multipart upload" while six storage nodes were added. Its follower was told that it had not been saved.
+- Two scripts that allow a read 2 or 3 s could not read their objects, though the status had none as lost.
+- 8 of 80 forked puts got 500, which is what a retry by the SDK for C++ gets.
+- 2 of 1,500 Go uploads timed out, and a flush was read 3.6 times for 40 followers.
+
 **Topic:** Testing and measuring.
