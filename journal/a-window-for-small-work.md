@@ -21,14 +21,34 @@ catalog's 8 s and were sent again. Puts that were given up left chunks on some n
 | Permits that adapt at each shard | Not built. The leader would have to say how much of its delay is for cores. It is what a leader that is short of cores on its own machine still lacks. |
 | A window of 36 ms of the rate | One core: goodput from 52 to 682 a second, with no election and no repair. Three cores: a modest p99 of 0.5 to 2.7 s. |
 | The same at 12 and 6 ms, with shorter targets for the delay | A modest p50 of 35 and 30 ms for gets, against 67. But 2,100 and 970 operations a second with 480 in flight, against 5,300. |
-| **A window of its own, which shrinks while ticks take 3 ms and requests 20** | Chosen. [The benchmark](../docs/benchmarks/faults.md) has its figures. |
+| **A window of its own, which shrinks while ticks take 3 ms and requests 20** | Chosen. [The benchmark](../docs/benchmarks/faults.md) has its figures on quiet cores. |
 
 The window of 36 ms opened too far. A gateway's threads ask for short turns, so its ticks were mostly within 12 ms while it waited for a core 80% of the time. Meanwhile the leader's one Raft thread had 8% of a core, and
 commits took 120 to 260 ms. The rate's own target could not be lowered, since that would slow bulk on any noisy host.
 
-It first moved by 3% a tick. Late ticks are also few, so it took seconds to close as a crowd came, and the benchmark's runs are of that form. It now moves by the time that has passed.
+It first moved by 3% a tick. Late ticks are also few, so it took seconds to close as a crowd came, and the runs below are of that form. It now moves by the time that has passed.
 
 A request counts for only four usual requests' time, so nothing has to give a permit back before it waits for its client, and a dead disk cannot fill the window.
+
+## Beside the build that had no window
+
+These ran in turn on three cores, with a load average of 100 to 650.
+
+| | Twice the load | 6e69178b | Ten times | 6e69178b |
+|---|---|---|---|---|
+| Goodput, % | 85, **70**, 126 | 142, 124 | **57**, 85, 154 | 87, 119 |
+| Goodput, operations a second | 2,561, 2,593, 4,711 | 6,813, 6,995 | 1,784, 2,822, 5,441 | 3,205, 5,829 |
+| The modest client's p50, ms | 121, 143, 126 | 157, 185 | 75, 155, 99 | 169, 183 |
+| Its p99, ms | **602, 1,139, 1,098** | 2,040, 1,073 | **371, 1,196, 1,171** | 1,196, 971 |
+| Elections | 0, 0, 0 | 0, 2 | 0, 0, 0 | 5, 2 |
+| Chunks repaired | 0, **1**, 0 | 210, 6 | **5, 94, 6** | 76, 12 |
+| Normal after the crowd, s | 0, 0, 0 | 0, 0 | 0, 0, 0 | 0, 1 |
+
+So on three cores the window ends the elections and most of the repair, and **costs goodput**, since batches are smaller. These runs are too uneven to say how much.
+
+On one core, at twice the load, in one run of each and with a less modest client for the older build, the goodput was 85%, where 6e69178b collapsed to 7%. There was no election, and 15 chunks were repaired against 5,706. The modest client's p99 was **1,720 ms** against 45 s, and it was normal **6 s** after the crowd.
+
+With each machine stopped for a fifth of the time (`--stolen 0.2`), 40 s at 80% of the most had no election and no repair.
 
 ## Refusals are not cheap
 
