@@ -1,13 +1,18 @@
 # New seeds and every mutant, for 0.2.0
 
 The aim was 3,000 new seeds of the cluster on `290f9948`, the last commit that changes the product, and all 148 mutants.
-All mutants ran, 135 were noticed, and 13 were not in the seeds that they got.
+**Both were missed, for want of cores, and the first by far.** All mutants ran, 135 were noticed, and 13 were not in the seeds that they got.
 
 ## Seeds
 
-The run on `290f9948` has yet to be recorded here.
+| Commit | Passed | Failed | Kinds | With an upgrade | Pairs of features that met, of 105 |
+|---|--:|--:|---|--:|--:|
+| `290f9948` | 15 | 0 | 4 of the model, 3 of restarts, 3 plain, 2 with folders, 2 of grey faults, 1 of rollbacks | 4 | 99 |
+| `fb6e23aa` | 85 | 0 | 23 of the model, 22 plain, 9 with folders, 8 of grey faults, 8 of restarts, 8 of rollbacks, 7 in zones | 20 | 105 |
 
-Before that, 85 new seeds of all kinds passed on `fb6e23aa`, from 314000000, 314001000 and 314002000.
+Those on `290f9948` were 728000000, 728000001, 728000003, 728000004, 728000005, 728000006, 728000007, 728000008, 728000009, 728000010, 728000011, 728000012, 955000000, 955000002, 955000003. The histories that were under way when the time ran out are not counted.
+Those from 728000000 ran in the mutants' program with none planted, and the others in the debug build. Those on `fb6e23aa` were from 314000000, 314001000 and 314002000.
+At about 20 core-seconds each, the 3,000 need 17 core-hours, and the run had under one core for a quarter of an hour.
 
 ## Seed 14
 
@@ -33,6 +38,12 @@ that ran at the same time on crowded cores. All give the same digest.
 
 The usual seed is larger than that one, and took 30 s before both.
 
+## Fixed seeds
+
+The suite has 34 more histories of a cluster, for about 12 core-minutes: 8 in zones, 4 of rollbacks, 8 plain, 6 of restarts and 8 of grey faults. That makes about 70, and the aim was 200.
+Seed 2 gave one digest on 1 core and on 16, with another temporary folder, with and without the tunables, and in two builds of the `sim` profile in different folders.
+The debug build gives it another history than that profile does, which was not traced. Two debug builds in different folders were not compared.
+
 ## One build for all mutants
 
 A build of the simulator costs half an hour of one core, and 137 mutants change the source. Now each function that a mutant changes has both bodies in
@@ -42,9 +53,9 @@ Some mutants show only in one history of fifty, such as that with a certain neig
 `no-reserved-slots` had been noticed at the 128th seed, and now is at the first.
 
 A mutant counts as noticed if a seed fails with it and passes without. **That can be wrong,** as seed 14 shows, since nearly any change gives a seed another history. So each failure
-that was only a lack of service was read. Those two were struck out, and two more were run until another seed failed.
+that was only a lack of service was read. Those two were struck out, and two more had to fail another seed, which one did.
 
-`best-asks-once` and `majority-secures` passed their first 1,000 seeds. The first now gets 5,000, and the second has a scene of its own.
+`best-asks-once` and `majority-secures` passed their first 1,000 seeds. The first now gets 5,000, and the second has a scene of its own, with which 6 of 200 seeds fail.
 
 ## Not noticed
 
@@ -52,7 +63,7 @@ But for the first, these had too few seeds to be called invisible. `make sim-mut
 
 | Mutant | Seeds | What is known |
 |---|--:|---|
-| `lost-disk-calls-for-no-snapshot` | 16 | It needs all three domains to lose their disks in turn, and then the catalog: about one rollback in twenty. |
+| `lost-disk-calls-for-no-snapshot` | 17 | It needs all three domains to lose their disks in turn, and then the catalog: about one rollback in twenty. |
 | `new-nodes-cost-a-pass` | 12 | It needs three nodes to join at once. It was once noticed within 56 seeds. |
 | `follower-ahead-of-leader` | 1,000 | Since a leader commits without its own disk, it has applied all that it tells of by the end of the step. The rule now acts only when a slow disk catches up with megabytes of entries at once, and the shard's values are seldom large. It stays. Before that change 50 of 1,000 seeds failed. |
 | `planted-no-spare-piece` | 10 | It needs a stripe that is saved with no spare piece, and then loses one before its repair. |
