@@ -67,7 +67,7 @@ This is the last commit that changes the product. Up to 40 scripts ran at a time
 | Scripts | Right at once | On a second run | Once adapted | Not run | Others |
 |---|---|---|---|---|---|
 | 27 for the bugs of `5bd4df9f` | 23 | 2 | | 2 | |
-| 2 for recoveries, and 4 for zones | 2 | | | 3 | Three machines took 2.21 times the bytes, as on busy cores before. |
+| 2 for recoveries, and 4 for zones | 2 | 1 | | 3 | |
 | 256 for the bugs of `195dfb0a` | 235 | 9 | 5 | 4 | Two could not set their scenes. A mirror in 32 parts lagged too long, twice. |
 | 137 older ones | 107 | 13 | 6 | 1 | Two could not set their scenes, and eight are not judged, as above. |
 
