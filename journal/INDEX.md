@@ -242,6 +242,7 @@
 - [Rollbacks are simulated twice, with an oracle of their own](simulating-rollbacks.md). The checker cannot judge a catalog that may lose unconfirmed writes.
 - [A long run under faults fails if anything keeps growing](soak-fails-on-growth.md). Three leaks had gone unnoticed.
 - [Each of the ten steps was built, and each missed a target](targets-and-results.md). The targets beside what was measured, and the seeds that still fail.
+- [Release 0.2.0 met its aims of safety, and missed most of those of speed](targets-of-0.2.0.md). The targets of 0.2.0 beside what was measured.
 - [The tests run side by side, apart from the fault suite](test-time.md). Most of them wait, and the fault suite computes.
 - [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md). Three audits that only broke machines had missed twelve faults.
 - [Most tests that failed by chance had not set their scene](tests-that-failed-by-chance.md). Overloaded cores bring out a test's hidden assumptions.

@@ -32,7 +32,7 @@ Times are in ms. An operation that failed, or did not end, counts as longer than
 | No election | One, and two in the control |
 | A p99 within three times the control's | Gets 4.8 times, and puts 3.4 |
 | The p99 is back within 5 s of each fault | Only after a gateway's and a storage machine's loss |
-| The checker passes | CHECKER |
+| The checker passes | It fails, for availability alone: 99.76% of the calls were answered, and it asks for 99.9%. |
 
 The second control had a p99 of 1.1 s with no bulk, ten times the first's. So the hosts were busier then, and the two steady runs are not a fair pair.
 An earlier build [held 15.5 GB/s](../the-whole-farm.md#the-answer) on other such machines, with a p99 of 1.4 to 13 s. `5bd4df9f` did not run on these, so whether this build carries less than it is not known.
@@ -61,5 +61,13 @@ Pacing stays on by default, because without it the small operations failed inste
 
 A wait counts from when an operation was due, and each connection has only four streams for small gets. So a client whose gets take over half a second falls ever further behind.
 Why some took that long after the connections were dropped has not been traced. Storage nodes and gateways kept their data on a disk whose unsynced writes survive this power cut, so for them it was only a kill.
+
+## The checker
+
+It judged 11,508,131 operations on 936,802 names, from all 68 client machines. It found nothing lost, stale, corrupt or applied twice. 27,093 of 11,238,972 calls had no answer.
+It could not tell for 1,311 names, which it could not show to have been read after their last write.
+
+The read-back outlasted the schedule, so we paused the schedule by hand to keep the servers up. `--gather` began again while a part was missing, so we fetched the histories with `cp -r`.
+That kept the machines for ten minutes more than planned.
 
 **Topic:** Testing and measuring. On noisy machines the pacer saves small operations, and starves the downloads of the worst gateways.
