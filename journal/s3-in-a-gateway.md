@@ -14,7 +14,7 @@ front, gets of 4 MiB ran at 0.62 of SeaweedFS's, and no size of buffer changed t
 ## What it gains
 
 MB/s over HTTPS, in three alternating rounds, with the servers on six cores of an idle EPYC VM. The figures
-beside the peers are in [the benchmarks](../docs/benchmarks.md#s3-over-https).
+beside the peers are in [the benchmarks](../docs/benchmarks.md).
 
 | | `ef32bf44` | A separate front | In the gateway | Its own gain |
 |---|---|---|---|---|
