@@ -4,7 +4,7 @@ The ten steps began at `5bd4df9f`, and `290f9948` is the last commit that change
 
 | Step | Met | Missed, or not shown |
 |---|---|---|
-| 1. [Known losses and wrong answers](runs/every-reproduction-again.md) | No reproduction shows a loss or a wrong answer. | They were never all right in one run, and 18 had to be adapted. One about a mirror's lag fell short on the last build, on overloaded cores. |
+| 1. [Known losses and wrong answers](runs/every-reproduction-again.md) | No reproduction shows a loss or a wrong answer. | They were never all right in one run, and 18 had to be adapted. An S3 download that stalls can still be cut short. |
 | 2. The archive | `recover` loses nothing when every disk of the catalog is destroyed. A lone put costs 0.97 of the CPU and 0.94 of the median time (1.05). | Its p99 is 1.17. Five mutants of the archive and of rollbacks [were not noticed](runs/seeds-and-mutants-of-0.2.0.md) in 13 to 18 seeds. A rebuild from the archive alone is not timed at scale. |
 | 3. One model, and the manual | All 105 pairs of features met. A newcomer followed the guides. | The model finds 3 of 20 removed fixes (15). CI has about 70 fixed seeds (200). A small put meets [57 mechanisms, where it met 52](what-went-and-what-came.md). |
 | 4. [Full links](../docs/benchmarks/congested.md) | The p99 of gets is 14 to 50 ms on 2,400 connections (100), and 10 to 11 on a client's link (12). | A gateway's link has 15 to 63 (12), a rack's 15 to 25 (7), storage's 49 to 159 (14), and a far one 154 to 162 (120). Disks are not paced. |

@@ -41,14 +41,15 @@ The overheads show a cost of busy cores that is real: a stripe that is late is k
 
 ## Right once adapted
 
-A deliberate change keeps these from setting their scenes. Each was given the least change that sets it, and judges as before.
+A deliberate change keeps these from setting their scenes. Each was given the least change that sets it.
+A second reader found the first twelve as strict, and the full gateway's slightly laxer. **The two that need `ef32bf44` prove little as they ran,** and one of them nothing.
 
 | Scripts | Why | The change | Ordinary tests |
 |---|---|---|---|
 | Ten that publish a bucket | A bucket's ACL opens nothing now, and is refused. | They put a policy. | `test_public.py`, `test_withdrawals.py` and `test_headers.py`; `a_restore_widens_no_access_and_shortens_no_lock` |
 | Two that empty a member's folder | They took every entry for a folder, and the level's floor is a file. | They remove files too. | `p1_h_two_old_disks_of_five_do_not_vouch_for_each_other`, `p1_c_a_refill_under_load_survives_a_crash_at_either_end` |
 | An upload on a full gateway of 64 MiB, at which 18 more connections arrive | Only 11 fit now. The rest are refused as busy. | It goes on after a refusal. | `p5_g_long_uploads_go_on_and_resume_on_a_full_gateway` |
-| A recovery that abandons two nodes | On busy cores a killed member still held its folder. | It takes a moment longer. | |
+| A recovery that abandons two nodes | On busy cores a killed member still held its folder. | It only prints the processes first, so in effect it was run again. | |
 | Two that upgrade from `ef32bf44` | That build was not at hand. | They upgrade from `5bd4df9f`. | `testing/system/upgrade` opens folders of both. |
 
 ## Growth
@@ -71,7 +72,7 @@ This is the last commit that changes the product. Up to 40 scripts ran at a time
 | 256 for the bugs of `195dfb0a` | 235 | 9 | 5 | 4 | Two could not set their scenes. A mirror in 32 parts lagged too long, twice. |
 | 137 older ones | 107 | 13 | 6 | 1 | Two could not set their scenes, and eight are not judged, as above. |
 
-Those that were not right here were right on `fb6e23aa`, but for the gateway of 64 MiB. The scripts of growth did not run again. None of these first runs was traced:
+On nearly idle cores, the mirror's script and the two of the first row that had not run were then right. Others that were not right here were right on `fb6e23aa`, but for the gateway of 64 MiB. The scripts of growth did not run again. None of these first runs was traced:
 
 - A live upload failed with "no such multipart upload" while six storage nodes were added. Its follower was told that it had not been saved.
 - Two scripts that allow a read 2 or 3 s could not read their objects, though the status had none as lost.
