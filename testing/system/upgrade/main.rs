@@ -122,6 +122,7 @@ fn the_folder_of_a_single_server_opens_whole() {
         "3cb3b402-single",
         "fff2ca70-single",
         "5bd4df9f-single",
+        "acbad161-single",
     ] {
         upgrade(name, |cluster, told, runtime| {
             cluster.start_server(&[]);
@@ -324,8 +325,28 @@ fn a_tagging_and_a_copy_that_have_receipts_of_format_1_are_replayed() {
 fn the_last_folders_without_a_level_open_whole_and_get_one() {
     opens_whole("6e69178b-healthy", |cluster, _, _| {
         for name in cluster.names("catalog") {
-            levels::wait_recorded(cluster, &name, keelhaul_model::level::OWN);
+            levels::wait_recorded(cluster, &name, 7);
         }
     });
     opens_whole("6e69178b-mirrored", |cluster, _, _| assert_mirror_goes_on(cluster));
+}
+
+#[test]
+fn p1_i_a_cluster_of_level_7_opens_whole_and_is_whole_after_the_upgrade() {
+    opens_whole("acbad161-healthy", |cluster, told, runtime| {
+        assert_eq!(cluster.admin_status()["level"], 7);
+        wait_settled(cluster);
+        assert_eq!(cluster.run(&["admin", "upgrade", "finish"]), "the cluster is at level 8\n");
+        runtime.block_on(told.check_reads(cluster));
+    });
+}
+
+#[test]
+fn the_places_retentions_and_backup_of_level_7_hold() {
+    opens_whole("acbad161-mirrored", |cluster, told, _| {
+        told.check_s3_receipts(cluster);
+        assert_retained(cluster);
+        assert_mirror_goes_on(cluster);
+    });
+    restores_whole("acbad161-mirrored");
 }

@@ -20,7 +20,7 @@ pub struct Formats {
 impl Formats {
     /// What is written at `level`, which this program must serve.
     pub const fn at(level: u32) -> Self {
-        let own = Self { catalog: 6, shard: 6, storage: 8, backup: 5 };
+        let own = Self { catalog: if level < 8 { 6 } else { 7 }, shard: 6, storage: 8, backup: 5 };
         let is_rehearsed = cfg!(debug_assertions) && level > super::OWN;
         Self { catalog: own.catalog + is_rehearsed as u8, ..own }
     }

@@ -17,7 +17,7 @@ pub use self::formats::Formats;
 use crate::chunk::Levels;
 
 /// This program's level. CONTRIBUTING.md says when to raise it.
-pub const OWN: u32 = 7;
+pub const OWN: u32 = 8;
 
 /// The numbers before this were those of protocols, each of which took a stop of every node.
 const FIRST: u32 = 7;

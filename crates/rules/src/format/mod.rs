@@ -30,7 +30,8 @@ use crate::{Error, Result};
 /// change names without counting or indexing them, and knew of no kept versions. Those of format 2 would
 /// ignore a write's retention, and an upload's retention and condition. Those of format 3 would overlook
 /// some of a name's live uploads. Those of format 4 would drop a version's other id and its predecessor's date, and
-/// leave a deleted bucket's places behind. Those of format 5 would misread the code 5+4.
+/// leave a deleted bucket's places behind. Those of format 5 would misread the code 5+4. Those of format 6
+/// would give one alias to two versions, and not count what tenants have in the root.
 fn newest() -> u8 {
     Formats::at(level::newest()).catalog
 }
@@ -94,6 +95,6 @@ mod tests {
         let mut stored = encode(&Counter { value: 7 }).to_vec();
         stored[0] = newest() + 1;
         let error = decode::<Counter>(&stored.into()).unwrap_err().to_string();
-        assert!(error.contains("format 7, which is newer"), "{error}");
+        assert!(error.contains("format 8, which is newer"), "{error}");
     }
 }
