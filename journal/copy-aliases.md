@@ -3,7 +3,7 @@
 The S3 front draws a number of 62 bits for each copy. The catalog stores it with the new version, which answers to it as to its id. The early answer of a
 long copy can so have its version id, for every client.
 
-**Status:** in use. It replaces [the answers that depended on the client](bugs/early-answer-to-a-copy-misleads.md).
+**Status:** in use, but aliases are now [dated, and checked by the commit](dated-aliases.md). It replaces [the answers that depended on the client](bugs/early-answer-to-a-copy-misleads.md).
 
 ## The problem
 

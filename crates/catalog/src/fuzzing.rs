@@ -35,7 +35,8 @@ pub fn command(mut input: &[u8]) {
         && let Some(command) = input.split_off(..usize::from(length))
     {
         clock.now_ms += clock.period_ms;
-        let context = Context { clock, wall_ms: 1 << 40, is_full: length % 16 == 0 };
+        let context =
+            Context { clock, wall_ms: 1 << 40, is_full: length % 16 == 0, quota_bytes: None };
         let evaluated = evaluate(&Bytes::copy_from_slice(command), &mut store, &context);
         let reply = Reply::from_bytes(&evaluated.answer).expect("an answer can be read");
         let is_refusal = matches!(reply, Reply::Failed(_) | Reply::NotHere(()) | Reply::Frozen(_));

@@ -37,6 +37,7 @@ pub use client::leadership::Leadership;
 pub use client::lineage::Shards;
 pub use client::list::AgedPage;
 pub use client::live::{Answers, Challenge, Followable, LiveState, LiveUpload, NotFollowable};
+pub use client::map_room;
 pub use client::multipart::{Assembly, MultipartName, Multiparts, Part};
 pub use client::objects::{Object, Objects};
 pub use client::purge::{Purged, Retention};

@@ -98,7 +98,7 @@ pub use object_source::ObjectSource;
 pub use observer::{Attempt, AttemptOutcome, Observer};
 pub use options::{
     BucketOptions, Condition, CopyOptions, DeleteOptions, FollowOptions, GetOptions, ListOptions,
-    PutOptions, Range,
+    PutOptions, Range, new_alias,
 };
 pub use proxied::Proxied;
 pub use settings::{BucketSettings, LifecycleRule, RevokedUrl, UrlCursor, Versioning};

@@ -113,8 +113,8 @@ pub struct CopyOptions {
     /// For a caller that works out `metadata` or `source_condition` from what it has read: a digest
     /// of what it was asked to do. Calls that share a `key` must agree in this, and not in those.
     pub purpose: Option<u64>,
-    /// For a caller that must name the new version before it is saved: a random number from 2^62 up to
-    /// 2^63, which selects that version as its id does.
+    /// For a caller that must name the new version before it is saved: a number from [`new_alias`], which
+    /// selects that version as its id does. The version goes without it unless it is fresh.
     pub alias: Option<u64>,
     /// As in [`PutOptions`].
     pub retention: Option<Retention>,
@@ -220,4 +220,9 @@ impl From<ops::RangeFrom<u64>> for Range {
     fn from(range: ops::RangeFrom<u64>) -> Self {
         Self::From(range.start)
     }
+}
+
+/// For [`CopyOptions::alias`]. It is good for one copy, which must end within a day.
+pub fn new_alias() -> u64 {
+    keelhaul_model::alias::draw(keelhaul_model::now_ms(), rand::random())
 }

@@ -24,6 +24,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep};
 
 use crate::timers::CHECK_EVERY;
+use crate::validate::invalid;
 
 /// A token that was good when it was shown.
 pub(crate) struct VerifiedToken {
@@ -131,6 +132,21 @@ impl Access {
             cleared_in: AtomicU64::new(0),
         };
         self.recheck(&pass).and_then(|()| self.check_informed(&pass)).map(|()| Arc::new(pass))
+    }
+
+    /// What may be believed of an operator's `entry`. Whoever let a token be found may have altered it.
+    pub(crate) fn verified(&self, entry: Revocation) -> Result<Revocation, Error> {
+        if entry.token.is_empty() {
+            return Ok(Revocation { expires: None, ..entry });
+        }
+        let (claims, _) = self.verifier.read().verify_signature(&entry.token).map_err(|why| {
+            invalid(format!(
+                "{why}, so it opens nothing, and what it says cannot be believed. If it was made from a \
+                 real one, name that by its id, or by its subject"
+            ))
+        })?;
+        let Claims { id: token_id, tenant, expires, .. } = claims;
+        Ok(Revocation { token_id, tenant, expires: Some(expires), ..Revocation::default() })
     }
 
     /// Ends `connection` when `pass` stops being good, which it may have during the handshake.

@@ -110,9 +110,12 @@ fn keepers_in(roster: &[u8]) -> Vec<Keeper> {
 
 pub(crate) async fn policy(call: Call<'_>, request: AdminPolicy) -> Answer {
     check_token(call)?;
-    let change = PolicyChange::decode(&*request.change).map_err(validate::undecodable)?.change;
+    let mut change = PolicyChange::decode(&*request.change).map_err(validate::undecodable)?.change;
     if change.is_none() && !request.change.is_empty() {
         return Err(Error::new(ErrorKind::Unsupported, "this gateway does not know that change"));
+    }
+    if let Some(Change::Revoke(entry) | Change::Reinstate(entry)) = &mut change {
+        *entry = call.gateway.access.verified(std::mem::take(entry))?;
     }
     if let Some(change) = &change {
         let by = &call.session.pass.claims;

@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::future::ready;
 
 use keelhaul_catalog::Catalog;
+use keelhaul_catalog::map_room::{MAX_TENANTS_BYTES, bytes_of, lifecycle_bytes};
 use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_model::cluster::resume_collection::Restore;
 use keelhaul_model::cluster::{
@@ -17,7 +18,6 @@ use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::object::Quota;
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Rejected;
-use prost::Message;
 
 use crate::access::{VerifiedToken, unauthenticated};
 use crate::validate::{self, invalid};
@@ -25,9 +25,6 @@ use crate::validate::{self, invalid};
 /// Every node holds the map. This much of it is for limits, quotas and an operator's rules: about 35,000
 /// quotas. Revocations count towards no limit, so that none is refused for want of room.
 const MAX_OPERATORS_BYTES: usize = 2 << 20;
-
-/// The same, for the lifecycle rules and the access logs of all tenants.
-pub(crate) const MAX_TENANTS_BYTES: usize = 128 << 10;
 
 /// For the making of an answer. A larger one is charged for when it has been made.
 pub(crate) const WORKING_BYTES: u64 = 256 << 10;
@@ -107,21 +104,12 @@ fn check_room(current: &ClusterMap, next: &ClusterMap) -> Result<(), Error> {
     check("the limits, quotas and expiry rules", operators_bytes, MAX_OPERATORS_BYTES)
 }
 
-pub(crate) fn lifecycle_bytes(policy: &StoredPolicy) -> usize {
-    bytes_of(policy.expiry_rules.iter().filter(|rule| !rule.id.is_empty()))
-}
-
 fn operators_bytes(policy: &StoredPolicy) -> usize {
     let rules = bytes_of(&policy.expiry_rules) - lifecycle_bytes(policy);
     rules
         + bytes_of(&policy.tenant_limits)
         + bytes_of(&policy.quotas)
         + bytes_of(&policy.maintenance)
-}
-
-/// What they take in the map, where each has a tag and a length.
-pub(crate) fn bytes_of<'a, T: Message + 'a>(entries: impl IntoIterator<Item = &'a T>) -> usize {
-    entries.into_iter().map(|entry| entry.encoded_len() + 3).sum()
 }
 
 fn policy_of(map: &ClusterMap) -> Policy {
@@ -145,7 +133,10 @@ fn apply(change: Change, map: &mut ClusterMap, past: u64) -> Result<(), Error> {
             if entry.token_id.is_empty() == entry.subject.is_empty() {
                 return Err(invalid("a revocation names either a token or a subject"));
             }
-            if map.policy.revocations.contains(&entry) {
+            // None is ever shortened.
+            let end = |it: &Revocation| it.expires.unwrap_or(u64::MAX);
+            let covers = |old: &Revocation| has_same_target(old, &entry) && end(old) >= end(&entry);
+            if map.policy.revocations.iter().any(covers) {
                 return Ok(());
             }
             let is_over = |old: &Revocation| old.expires.is_some_and(|expires| expires < past);
@@ -234,6 +225,7 @@ fn set_quota(map: &mut ClusterMap, rule: QuotaRule) -> Result<(), Error> {
     if !map.policy.quotas.contains(&rule) {
         let is_other = |it: &QuotaRule| (&it.tenant, &it.bucket) != (&rule.tenant, &rule.bucket);
         map.keeper.reached_quotas.retain(is_other);
+        map.keeper.overdrawn_quotas.retain(is_other);
         map.policy.quotas.retain(is_other);
         map.policy
             .quotas

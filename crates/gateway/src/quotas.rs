@@ -1,7 +1,7 @@
 //! Quotas (O-140 to O-142). The keeper lists in the cluster map those that have been reached.
 
-use keelhaul_catalog::Write;
-use keelhaul_model::cluster::QuotaRule;
+use keelhaul_catalog::{BucketName, Write};
+use keelhaul_model::cluster::{ClusterMap, QuotaRule};
 use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::object::ListUsage;
 use keelhaul_model::{Error, ErrorKind, ShardId};
@@ -40,12 +40,19 @@ pub(crate) fn check(
     if gateway.standing.is_cut_off() && map.policy.quotas.iter().any(|it| stops(&it)) {
         gateway.left_out.check(|shard| shard == ShardId(0))?;
     }
-    match map.keeper.reached_quotas.iter().find(stops) {
-        Some(rule) => {
-            Err(Error { over_quota: true, ..Error::new(ErrorKind::StorageFull, rule.as_reached()) })
-        }
-        None => Ok(()),
-    }
+    map.keeper.reached_quotas.iter().find(stops).map_or(Ok(()), refuse)
+}
+
+/// Fails if not even an access log may be saved in `bucket`.
+pub(crate) fn check_log(map: &ClusterMap, bucket: BucketName<'_>) -> Result<(), Error> {
+    let stops = |rule: &&QuotaRule| {
+        rule.tenant == bucket.tenant && (rule.bucket.is_empty() || rule.bucket == bucket.name)
+    };
+    map.keeper.overdrawn_quotas.iter().find(stops).map_or(Ok(()), refuse)
+}
+
+fn refuse(rule: &QuotaRule) -> Result<(), Error> {
+    Err(Error { over_quota: true, ..Error::new(ErrorKind::StorageFull, rule.as_reached()) })
 }
 
 /// The same, for the bucket of `write`.

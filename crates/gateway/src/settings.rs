@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use keelhaul_catalog::map_room::MAX_TENANT_BYTES;
 use keelhaul_catalog::{BucketName, Catalog, Shards};
 use keelhaul_model::cluster::{ClusterMap, ExpiryRule};
 use keelhaul_model::limits::{MAX_NAME_BYTES, SETTINGS_LEASE};
@@ -36,9 +37,6 @@ const REMEMBERED_CALLS: usize = 64;
 /// The record, its encoding, and as many lifecycle rules as one request can set.
 pub(crate) const WORKING_BYTES: u64 = 3 * MAX_RECORD_BYTES as u64;
 
-/// One tenant must leave the others room for their rules.
-pub(crate) const MAX_TENANT_RULE_BYTES: usize = policy::MAX_TENANTS_BYTES / 4;
-
 /// A tenant's edit of the cluster map waits this long between its read and its compare-and-swap, so
 /// it succeeds only if the map has not changed meanwhile. However many gateways try, tenants thus
 /// change the map at most once in this time, and lose every race with a keeper or an operator.
@@ -61,6 +59,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         catalog.buckets().fence_expiry(bucket).await?;
     }
     if let Some(id) = request.call.filter(|_| changes.is_empty()) {
+        call.session.bucket(Verb::Manage, bucket.name, "")?;
         Box::pin(check_call(call, bucket, id)).await?;
     }
     if let Some(since) = request.standing_since.filter(|_| changes.is_empty()) {
@@ -109,7 +108,7 @@ pub(crate) async fn configure(call: Call<'_>, request: ConfigureBucket) -> Answe
         }
         tokio::join!(end_turn(permit), sleep(SETTINGS_LEASE));
         if is_of_log {
-            log::await_every_gateway(call).await?;
+            log::await_every_gateway(call, bucket).await?;
         }
         send_settings(call, catalog, bucket, Some(request.urls_after.unwrap_or_default())).await
     };
@@ -270,6 +269,7 @@ async fn commit(
     // Or those who are far away, and each keep a document up to date, would starve one another.
     let is_unchanged = matches!(&changes[..], [Change::Document(Document { name, replaces: Some(old), .. })]
         if before.documents.get(name).map_or(old.is_empty(), |it| it == old));
+    let is_of_log = changes.iter().any(|it| matches!(it, Change::LogTo(_)));
     let mut settings = before.clone();
     settings.calls.extend(call);
     settings.calls.drain(..settings.calls.len().saturating_sub(REMEMBERED_CALLS));
@@ -288,6 +288,9 @@ async fn commit(
         settings.encoded_len() - old_urls.encoded_len(),
         MAX_RECORD_BYTES,
     )?;
+    if is_of_log {
+        bucket.check_room_for_log(&settings.log_to, &*catalog.refresh_map().await?)?;
+    }
     if is_of_rules {
         settings.lifecycle.iter().try_for_each(|rule| check_rule(bucket, rule))?;
         copy_to_map(catalog, bucket, &bucket.expiry_rules(&settings)).await?;
@@ -349,7 +352,7 @@ async fn copy_to_map(
             let others =
                 map.policy.expiry_rules.iter().filter(|it| is_of_tenant(it) && !bucket.owns(it));
             let bytes = others.chain(proposed).map(Message::encoded_len).sum();
-            validate::at_most("the tenant's lifecycle rules", bytes, MAX_TENANT_RULE_BYTES)?;
+            validate::at_most("the tenant's lifecycle rules", bytes, MAX_TENANT_BYTES)?;
         }
         let before = map.policy.clone();
         bucket.copy(&settings, proposed, &mut map);

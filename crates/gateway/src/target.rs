@@ -37,7 +37,9 @@ impl<'a> Target<'a> {
             Operation::ListMultiparts(it) => ("list_multiparts", &it.bucket, &it.prefix),
             Operation::CreateBucket(it) => ("create_bucket", &it.bucket, ""),
             Operation::DeleteBucket(it) => ("delete_bucket", &it.bucket, ""),
-            Operation::ConfigureBucket(it) if it.change.is_none() => {
+            Operation::ConfigureBucket(it)
+                if it.change.is_none() && it.together.is_empty() && !it.raise_absences =>
+            {
                 ("read_settings", &it.bucket, "")
             }
             Operation::ConfigureBucket(it) => ("change_settings", &it.bucket, ""),

@@ -1,8 +1,8 @@
 //! The operations on the versions that a name already has (O-133 to O-135).
 
 use keelhaul_catalog::SetRequest;
-use keelhaul_model::ErrorKind;
 use keelhaul_model::object::{ListVersions, RemoveVersion, Set};
+use keelhaul_model::{Error, ErrorKind};
 use keelhaul_node::token::Verb;
 use prost::Message;
 
@@ -49,8 +49,15 @@ pub(crate) async fn list(
     call: Call<'_>,
     ListVersions { list, exact, after_id, begins_undo }: ListVersions,
 ) -> Answer {
-    let tenant = &call.session.pass.claims.tenant;
-    names::send_page(call, list.unwrap_or_default(), |list| async move {
+    let (claims, list) = (&call.session.pass.claims, list.unwrap_or_default());
+    if begins_undo && !claims.changes_names_in(&list.bucket) {
+        return Err(Error::new(
+            ErrorKind::Forbidden,
+            "an undo takes the right to write or to delete",
+        ));
+    }
+    let tenant = &claims.tenant;
+    names::send_page(call, list, |list| async move {
         let request = ListVersions { list: Some(list), exact, after_id, begins_undo };
         Ok(call.catalog().objects().list_versions(tenant, &request).await?.encode_to_vec())
     })

@@ -1,6 +1,7 @@
 //! Keelhaul's vocabulary: names, requests, errors, checksums and the cluster map.
 
 pub mod address;
+pub mod alias;
 pub mod checksum;
 mod cluster_map;
 pub mod column;

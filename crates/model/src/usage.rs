@@ -72,6 +72,15 @@ impl Quota {
         let objects = self.objects.filter(|most| usage.count() >= *most);
         space_bytes.or(objects).map(|_| Self { space_bytes, objects })
     }
+
+    /// Whether `usage` has also used up the margin that is left for access logs. Without one, whoever could
+    /// fill a quota could hide their requests.
+    pub fn is_overdrawn_by(self, usage: Usage) -> bool {
+        let with_margin = |least: u64| move |most: u64| most.saturating_add(least.max(most / 10));
+        let space_bytes = self.space_bytes.map(with_margin(1 << 30));
+        let objects = self.objects.map(with_margin(1_000_000));
+        Self { space_bytes, objects }.reached_by(usage).is_some()
+    }
 }
 
 impl fmt::Display for Quota {

@@ -115,6 +115,12 @@ impl Claims {
         self.grants_on(bucket).next().is_some()
     }
 
+    /// Whether the bearer may write or delete any name in `bucket`.
+    pub fn changes_names_in(&self, bucket: &str) -> bool {
+        let mut verbs = self.grants_on(bucket).flat_map(|grant| &grant.verbs);
+        verbs.any(|verb| matches!(verb, Verb::Write | Verb::Delete))
+    }
+
     /// Whether its time is up, by this machine's clock.
     pub fn is_expired(&self) -> bool {
         get_current_timestamp() >= self.expires
@@ -250,6 +256,12 @@ impl Verifier {
 
     /// The claims of a token that is genuine and has not expired, and the id of the key that signed it.
     pub fn verify(&self, token: &str) -> Result<(Claims, String), Rejected> {
+        let (claims, key_id) = self.verify_signature(token)?;
+        if claims.is_expired() { Err(Rejected::Expired) } else { Ok((claims, key_id)) }
+    }
+
+    /// The same, for one that may have expired.
+    pub fn verify_signature(&self, token: &str) -> Result<(Claims, String), Rejected> {
         if token.is_empty() {
             return Err(Rejected::Missing);
         }
@@ -257,13 +269,13 @@ impl Verifier {
         let key_id = header.kid.unwrap_or_default();
         let key = self.keys.get(&key_id).ok_or(Rejected::UnknownKey)?;
         let mut validation = Validation::new(Algorithm::EdDSA);
-        // Checked below, by the rule that also ends an open connection's rights.
+        // Checked by the rule that also ends an open connection's rights.
         validation.validate_exp = false;
         let claims =
             jsonwebtoken::decode::<Claims>(token, &DecodingKey::from_ed_der(key), &validation)
                 .map_err(|_| Rejected::Invalid)?
                 .claims;
-        if claims.is_expired() { Err(Rejected::Expired) } else { Ok((claims, key_id)) }
+        Ok((claims, key_id))
     }
 }
 

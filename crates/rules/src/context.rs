@@ -21,6 +21,8 @@ pub struct Context {
     /// The shard is nearly out of room, and should take only what frees room or keeps the cluster
     /// running.
     pub is_full: bool,
+    /// The size at which the store counts as full, if its operator has set one.
+    pub quota_bytes: Option<u64>,
 }
 
 /// One change to a shard's keys.

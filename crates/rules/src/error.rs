@@ -85,6 +85,9 @@ pub enum Error {
         "a catalog shard is nearly full, and takes no new objects: delete some, or add a shard"
     )]
     Full,
+    /// The tenant has all that one may have in the root shard. It can still remove some.
+    #[error("{0}")]
+    ShareUsedUp(String),
     /// A set that was to add no version would have. This is no result of its key.
     #[error("it would add a version")]
     WouldGrow,
@@ -149,6 +152,9 @@ impl From<Error> for keelhaul_model::Error {
             Error::Revoked => ErrorKind::Unauthenticated,
             Error::Locked => {
                 return Self { locked: true, ..Self::new(ErrorKind::Forbidden, error.to_string()) };
+            }
+            Error::ShareUsedUp(reason) => {
+                return Self { over_quota: true, ..Self::new(ErrorKind::StorageFull, reason) };
             }
             Error::Conflict => ErrorKind::StaleEpoch,
             Error::Invalid(_) => ErrorKind::Invalid,

@@ -324,7 +324,7 @@ impl S3Access for Access {
             request.extensions_mut().insert(admitted);
         }
         if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
-            keep_alive.note_operation(request, &account, &attempt);
+            keep_alive.note_operation(request, &account);
         }
         request.extensions_mut().insert(account);
         request.extensions_mut().insert(head);

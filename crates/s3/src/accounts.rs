@@ -244,11 +244,6 @@ impl Account {
         !had_it && !self.is_refused() && self.require(&[verb], bucket, name).is_err()
     }
 
-    /// Its idempotency keys are scoped to this (P3.f).
-    pub(crate) fn identity(&self) -> [&str; 2] {
-        [self.first_claims.as_ref().map_or("", |it| &it.subject), &self.clients.config.label]
-    }
-
     pub(crate) fn is_anonymous(&self) -> bool {
         self.key.access_key.is_empty()
     }

@@ -19,8 +19,6 @@ use http::HeaderValue;
 use http::header::CONTENT_TYPE;
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use keelhaul_model::limits::ALIASES;
-use md5::{Digest, Md5};
 use s3s::access::S3AccessContext;
 use s3s::header::X_AMZ_VERSION_ID;
 use s3s::{Body, HttpError, HttpResponse};
@@ -28,7 +26,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::accounts::Account;
 use crate::interim::Interim;
-use crate::retries::Attempt;
 
 /// The longest silence. With less, more errors lose their status. Java's SDK waits for 30 s.
 const SILENCE: Duration = Duration::from_secs(10);
@@ -36,8 +33,8 @@ const SILENCE: Duration = Duration::from_secs(10);
 /// How much longer a silence may be, to learn whether a bucket has versions.
 const SETTINGS_PATIENCE: Duration = Duration::from_millis(500);
 
-/// For a repeat whose result has another id than its early answer, as one from before an upgrade does.
-const OTHER_ID: &str = "<Error><Code>InternalError</Code><Message>An earlier attempt has saved the copy, with \
+/// For a result with another id than its early answer. A retry gets that result at once.
+const OTHER_ID: &str = "<Error><Code>InternalError</Code><Message>The copy has been saved, but with \
     another version id than this answer has.</Message></Error>";
 
 /// Rust's `object_store` takes a 200 for success unless it finds this word or `SlowDown` in the body.
@@ -57,17 +54,6 @@ pub(crate) struct KeepAlive(Arc<OnceLock<Sign>>);
 #[derive(Clone, Copy)]
 pub(crate) struct Alias(pub(crate) u64);
 
-impl Alias {
-    /// All attempts at one call choose the same, since any of them may be the one that is saved.
-    fn of(account: &Account, attempt: &Attempt) -> Self {
-        let number = attempt.mark().map_or_else(rand::random, |mark| {
-            let digest = Md5::new_with_prefix(format!("{:?}", account.identity()));
-            u128::from_be_bytes(digest.chain_update(mark).finalize().into()) as u64
-        });
-        Self(ALIASES.start + number % (ALIASES.end - ALIASES.start))
-    }
-}
-
 /// What shows a client that its request is being worked on.
 enum Sign {
     Interim(Interim),
@@ -77,16 +63,11 @@ enum Sign {
 }
 
 impl KeepAlive {
-    pub(crate) fn note_operation(
-        &self,
-        request: &mut S3AccessContext<'_>,
-        account: &Arc<Account>,
-        attempt: &Attempt,
-    ) {
+    pub(crate) fn note_operation(&self, request: &mut S3AccessContext<'_>, account: &Arc<Account>) {
         let interim = request.extensions_mut().remove::<Interim>();
         let sign = match (request.s3_op().name(), interim) {
             ("CopyObject", _) => {
-                let alias = Alias::of(account, attempt);
+                let alias = Alias(keelhaul_client::new_alias());
                 request.extensions_mut().insert(alias);
                 let bucket = request.s3_path().get_bucket_name().unwrap_or_default();
                 Sign::EarlyId(alias, account.clone(), bucket.to_owned())

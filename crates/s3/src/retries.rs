@@ -113,11 +113,6 @@ impl Attempt {
         Some(u128::from_be_bytes(digest.into()) as u64)
     }
 
-    /// What all attempts that can get one result have in common, if they are known.
-    pub(crate) fn mark(&self) -> Option<&[u8]> {
-        self.id.as_deref().or_else(|| self.shared.as_ref()?.ticket())
-    }
-
     fn key_with(&self, id: Bytes) -> Key {
         let key = Key::new(id).keeping_refusal();
         let key = if self.is_keyed { key } else { key.passing() };

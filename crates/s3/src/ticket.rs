@@ -110,10 +110,6 @@ impl SharedId {
         }
     }
 
-    pub(crate) fn ticket(&self) -> Option<&[u8]> {
-        self.ticket.as_ref().map(String::as_bytes)
-    }
-
     /// Fails with a redirect, unless the request has a ticket. A write that `needs_own_result`, such as one
     /// with a condition, shares no key: two calls that raced could both be told of success.
     pub(crate) async fn admit(

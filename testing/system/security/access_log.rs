@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
-use keelhaul_client::{ErrorKind, GetOptions};
+use keelhaul_client::{ErrorKind, GetOptions, Proxied, ReportRefusal, Via};
 use keelhaul_lab::farm::{BUCKET, Farm};
 use keelhaul_lab::{Cluster, Front, MIB, random_bytes, wait_until};
 use keelhaul_model::log_batch::{LogBatch, timestamp};
@@ -283,7 +285,7 @@ async fn a_place_that_has_no_log_does_not_pass_for_an_empty_one() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn o_183_no_quota_stops_the_log() {
+async fn o_183_a_quota_that_is_only_reached_does_not_stop_the_log() {
     let farm = Farm::single().await;
     turn_on(&farm.cluster, BUCKET);
     farm.admin(&["quota", "default", "--space=0"]);
@@ -325,4 +327,69 @@ async fn o_184_a_search_that_begins_within_a_long_gap_shows_it() {
     farm.client.put("audit", &name, random_bytes(1, 0), Default::default()).await.unwrap();
     let found = json_lines(&farm.cluster.run(&["log", "kh://farm/b", "--json", "--since=30m"]));
     assert_eq!(pick(&found, &["operation"]), json!([["gap"]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_183_a_quota_that_is_far_exceeded_holds_the_log_back_until_there_is_room() {
+    let farm = Farm::single().await;
+    turn_on(&farm.cluster, BUCKET);
+    farm.cluster.run(&["bucket", "set", &format!("kh://{BUCKET}"), "--keep-old=forever"]);
+    farm.put("film", &random_bytes(1, 32 * MIB)).await;
+    // Each version counts, though all share their bytes.
+    for _ in 0..33 {
+        farm.client.copy(BUCKET, "film", BUCKET, "film", Default::default()).await.unwrap();
+    }
+    farm.admin(&["quota", "default", "--space=0"]);
+    let failures = || farm.cluster.metric("serve", "keelhaul_access_log_failed_saves_total");
+    let is_refused = async || farm.read("held").await.is_err() && failures() > 0.0;
+    keelhaul_lab::eventually("a batch is refused", is_refused).await;
+    farm.client.delete(BUCKET, "late", Default::default()).await.unwrap();
+    farm.admin(&["quota", "default"]);
+    await_log(&farm.cluster, "late", |it| it.iter().any(|it| it["operation"] == "delete"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_181_no_field_of_a_record_is_longer_than_a_real_one_can_be() {
+    let farm = Farm::single().await;
+    turn_on(&farm.cluster, BUCKET);
+    let long = || "\u{e9}".repeat(700);
+    let via = Proxied::new(Via { address: long(), access_key: long(), url_id: None });
+    let report =
+        ReportRefusal { bucket: BUCKET.into(), name: long(), method: long(), error: long() };
+    farm.client.on_behalf_of(via).report_refusal(report).await.unwrap();
+    let records = await_log(&farm.cluster, "\u{e9}", |it| !it.is_empty());
+    let lengths = ["/name", "/method", "/result", "/via/address", "/via/access_key"]
+        .map(|field| records[0].pointer(field).unwrap().as_str().unwrap().len());
+    assert_eq!(lengths, [1024, 64, 64, 64, 128]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_181_several_changes_of_settings_together_are_logged_as_a_change() {
+    let farm = Farm::single().await;
+    turn_on(&farm.cluster, BUCKET);
+    let token = farm.token(&["--grant=all:*", "--subject=intern"]);
+    let keep_old = Some(keelhaul_client::KeepOld::Forever);
+    let change = keelhaul_client::BucketChange { keep_old, feed: true, ..Default::default() };
+    farm.client_with(&token).change_bucket(BUCKET, change).await.unwrap();
+    let is_change = |it: &Value| it["subject"] == "intern" && it["operation"] == "change_settings";
+    await_log(&farm.cluster, "", |it| it.iter().any(is_change));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_7_logs_that_are_turned_on_at_once_take_only_their_tenants_share_of_the_map() {
+    let farm = Farm::single().await;
+    let guest = farm.client_with(&farm.token(&["--grant=all:*", "--tenant=guest"]));
+    let (guest, prefix) = (&guest.with_timeout(Duration::from_secs(300)), "p".repeat(511) + "/");
+    let target = "t".repeat(63);
+    guest.create_bucket(&target).await.unwrap();
+    let turn_on = async |number: u32| {
+        let bucket = format!("{number:063}");
+        guest.create_bucket(&bucket).await.unwrap();
+        guest.log_to(&bucket, Some((&target, &prefix))).await
+    };
+    let (granted, refused): (Vec<_>, Vec<_>) =
+        join_all((0..60).map(turn_on)).await.into_iter().partition(Result::is_ok);
+    // Each takes about 670 bytes, of 32 KiB.
+    assert!((45..=50).contains(&granted.len()), "{}", granted.len());
+    assert!(refused.into_iter().all(|it| it.unwrap_err().to_string().contains("their limit")));
 }

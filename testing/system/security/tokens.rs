@@ -6,7 +6,10 @@ use keelhaul_client::{Client, Config, ErrorKind, GetOptions, PutOptions};
 use keelhaul_lab::farm::{BUCKET, Farm, Gated, connect};
 use keelhaul_lab::one_minute::eventually;
 use keelhaul_lab::{KIB, MIB, eventually_within, random_bytes};
+use keelhaul_model::cluster::Revocation;
+use keelhaul_model::cluster::policy_change::Change;
 use keelhaul_node::files;
+use keelhaul_node::token::{Claims, Signer};
 
 async fn is_refused(client: &Client) -> bool {
     let head = client.head(BUCKET, "clip", None).await;
@@ -113,4 +116,39 @@ async fn a_revocation_that_succeeds_could_match_a_token() {
     farm.admin(&["revoke", "--subject=alice\r"]);
     assert!(is_refused(&farm.client_with(&token)).await);
     assert_eq!(farm.admin(&["policy"]).matches("default/alice").count(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_6_nothing_that_is_unverified_shortens_a_revocation() {
+    let farm = Farm::single().await;
+    let [stolen, other, last] = [(); 3].map(|()| farm.token(&["--grant=all:*"]));
+    let claims = Claims::unverified(&stolen).unwrap();
+    let expiries = async || {
+        let policy = farm.client.admin_policy(None).await.unwrap();
+        assert!(policy.revocations.iter().all(|it| it.token.is_empty()));
+        Vec::from_iter(policy.revocations.iter().map(|it| it.expires))
+    };
+    farm.admin(&["revoke", &claims.id]);
+
+    let forged =
+        Signer::generate().unwrap().sign(&Claims { expires: 1, ..claims.clone() }).unwrap();
+    let parts = |token: &str| Vec::from_iter(token.split('.').map(str::to_owned));
+    let altered = [&*parts(&stolen)[0], &parts(&forged)[1], &parts(&stolen)[2]].join(".");
+    for words in [&[&*altered][..], &[&altered, "--undo"], &[&forged]] {
+        let output = farm.cluster.command().args(["admin", "revoke"]).args(words).output().unwrap();
+        assert!(
+            String::from_utf8_lossy(&output.stderr).contains("cannot be believed"),
+            "{output:?}"
+        );
+    }
+    // The real token would expire sooner than its id does.
+    farm.admin(&["revoke", &stolen]);
+    let token_id = Claims::unverified(&other).unwrap().id;
+    let unproved = Revocation { token_id, expires: Some(1), ..Revocation::default() };
+    farm.client.admin_policy(Some(Change::Revoke(unproved))).await.unwrap();
+    farm.admin(&["revoke", &last]);
+    assert_eq!(expiries().await, [None, None, Some(Claims::unverified(&last).unwrap().expires)]);
+    assert!(
+        is_refused(&farm.client_with(&stolen)).await && is_refused(&farm.client_with(&other)).await
+    );
 }

@@ -18,6 +18,11 @@ use crate::format::records::LeaderRecord;
 use crate::shard::Shard;
 use crate::shard::retry::Retry;
 
+/// Sends the commands of an election.
+struct Candidate;
+
+impl crate::shard::Sender for Candidate {}
+
 /// How many times in a term the holder renews, and a standby looks.
 const BEATS: u32 = 5;
 
@@ -135,6 +140,6 @@ impl Election {
         retry: &mut Retry,
     ) -> Result<bool> {
         let [checks, writes] = [old, new].map(|leader| vec![Entry::new(self.key.clone(), leader)]);
-        self.root.swap(Swap { checks, writes, ..Swap::default() }, retry).await
+        self.root.swap(&Candidate, Swap { checks, writes, ..Swap::default() }, retry).await
     }
 }

@@ -5,6 +5,8 @@ use keelhaul_model::cluster::{AccessLog, ClusterMap, ExpiryRule, ExpiryTarget};
 use keelhaul_model::object::{BucketSettings, LifecycleRule, LogTo, Versioning};
 
 use super::buckets::BucketName;
+use super::map_room;
+use crate::Result;
 
 impl BucketName<'_> {
     /// The entries in the cluster map by which the keeper finds what the bucket's settings have it delete.
@@ -64,13 +66,23 @@ impl BucketName<'_> {
             && self.expiry_rules(settings).iter().all(|it| map.policy.expiry_rules.contains(it))
     }
 
-    /// Gives `map` the log and the rules of `settings`, and the rules that are `proposed` for them.
+    /// Fails unless `map` has room for the bucket's log to go to `to`.
+    pub fn check_room_for_log(self, to: &Option<LogTo>, map: &ClusterMap) -> Result<()> {
+        self.log_entry(to).map_or(Ok(()), |log| map_room::check_log(&map.policy, &log))
+    }
+
+    fn log_entry(self, to: &Option<LogTo>) -> Option<AccessLog> {
+        let (tenant, bucket) = (self.tenant.into(), self.name.into());
+        to.is_some().then(|| AccessLog { tenant, bucket, to: to.clone() })
+    }
+
+    /// Gives `map` the rules of `settings`, and those that are `proposed` for them. It gets their log too, once
+    /// it has room for that.
     pub fn copy(self, settings: &BucketSettings, proposed: &[ExpiryRule], map: &mut ClusterMap) {
-        if settings.log_to != self.log_in(map) {
-            let (tenant, bucket, to) =
-                (self.tenant.into(), self.name.into(), settings.log_to.clone());
+        let to = &settings.log_to;
+        if *to != self.log_in(map) && self.check_room_for_log(to, map).is_ok() {
             map.policy.access_logs.retain(|it| !self.has_log(it));
-            map.policy.access_logs.extend(to.is_some().then_some(AccessLog { tenant, bucket, to }));
+            map.policy.access_logs.extend(self.log_entry(to));
         }
         let wanted = [proposed, &self.expiry_rules(settings)].concat();
         let rules = &mut map.policy.expiry_rules;

@@ -17,6 +17,7 @@ pub(crate) mod lineage;
 pub(crate) mod list;
 pub(crate) mod live;
 mod map_copies;
+pub mod map_room;
 pub(crate) mod multipart;
 mod names;
 pub(crate) mod objects;
@@ -255,6 +256,10 @@ impl Catalog {
     /// Replaces the map that `next` was cloned from, and so still has the epoch of. Fails with
     /// [`Error::Conflict`] if that is no longer the map in force.
     pub async fn update_map(&self, next: ClusterMap) -> Result<Arc<ClusterMap>> {
+        if let Some(author) = &self.router.author {
+            // A later revocation changes the map, and so makes this a conflict.
+            revocation::check(&self.router.maps, &**author)?;
+        }
         map::update(&self.router.maps, next).await
     }
 

@@ -63,7 +63,7 @@ impl Buckets<'_> {
                 needs_room: place.content.len() > present.content.len(),
                 ..Swap::default()
             };
-            if root.swap(swap, retry).await? {
+            if self.router.swap(swap, retry).await? {
                 return Ok(place);
             }
         }
@@ -118,7 +118,7 @@ impl Buckets<'_> {
             settings.revision += 1;
             writes.push(Entry::new(key.clone(), Some(&settings)));
             let checks = vec![Entry { key: key.clone(), value }];
-            root.swap(Swap { checks, writes, ..Swap::default() }, retry).await?;
+            self.router.swap(Swap { checks, writes, ..Swap::default() }, retry).await?;
         }
     }
 }

@@ -12,13 +12,14 @@ use tokio::time::{Instant, timeout_at};
 
 use super::revocation::{self, Author};
 use crate::evaluate::Clock;
-use crate::format::commands::{Action, Command};
+use crate::format::commands::{Action, Swap};
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{NamePosition, Space};
 use crate::format::replies::Reply;
 use crate::map::routes::Range;
 use crate::map::{Maps, Options};
 use crate::moves::mover;
+use crate::shard::Sender;
 use crate::shard::retry::Retry;
 use crate::transport::{Answer, AttemptContext, Proof, Query, ShardSet, Sieve, Work};
 use crate::{Error, Result, format};
@@ -166,24 +167,23 @@ impl Router {
         retry: &mut Retry,
     ) -> Result<Option<Reply>> {
         let range = self.locate(place, retry).await?;
-        let command = self.command(&range, action).map_err(|error| retry.failure(error))?;
-        match range.shard.with(self.proof).try_execute(&command, retry).await? {
+        let command = &mut range.command(action);
+        match range.shard.with(self.proof).try_execute(self, command, retry).await? {
             Some(Reply::BehindRevocation(fence)) => {
                 Box::pin(revocation::meet(&self.maps, fence, retry)).await?;
             }
             Some(Reply::NotHere(())) => self.relocate(&range, wait, retry).await?,
             Some(Reply::Frozen(departure)) => {
-                wait.for_thaw(&range.with(self.proof), departure, retry).await?
+                wait.for_thaw(self, &range.with(self.proof), departure, retry).await?
             }
             reply => return Ok(reply),
         }
         Ok(None)
     }
 
-    fn command(&self, range: &Range, action: Action) -> Result<Command> {
-        let author = self.author.as_deref().filter(|_| action.needs_a_good_token());
-        let revoked_in = author.map(|it| revocation::check(&self.maps, it)).transpose()?;
-        Ok(Command { revoked_in, ..range.command(action) })
+    /// Makes a compare-and-swap of the root's own records, as [`Shard::swap`](crate::shard::Shard::swap) does.
+    pub(crate) async fn swap(&self, swap: Swap, retry: &mut Retry) -> Result<bool> {
+        self.execute(Destination::Root, Action::Swap(swap), retry).await?.is_done()
     }
 
     /// Runs a command that rests on a scan of `range`. Fails with [`Error::Conflict`] if that has
@@ -192,9 +192,9 @@ impl Router {
         let (command, retry) = (range.command(action), &mut self.retry());
         let mut wait = MoveWait::default();
         loop {
-            match range.shard.execute(&command, retry).await? {
+            match range.shard.execute(self, command.clone(), retry).await? {
                 Reply::NotHere(()) => return Err(retry.failure(Error::Conflict)),
-                Reply::Frozen(departure) => wait.for_thaw(range, departure, retry).await?,
+                Reply::Frozen(departure) => wait.for_thaw(self, range, departure, retry).await?,
                 reply => return Ok(reply),
             }
         }
@@ -300,6 +300,13 @@ impl Router {
     }
 }
 
+impl Sender for Router {
+    fn clear(&self, action: &Action) -> Result<Option<u64>> {
+        let author = self.author.as_deref().filter(|_| action.needs_a_good_token());
+        author.map(|it| revocation::check(&self.maps, it)).transpose()
+    }
+}
+
 impl std::fmt::Debug for Router {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.write_str("Router")
@@ -319,6 +326,7 @@ impl MoveWait {
     /// destination down.
     async fn for_thaw(
         &mut self,
+        router: &Router,
         range: &Range,
         frozen: Departure,
         retry: &mut Retry,
@@ -328,8 +336,10 @@ impl MoveWait {
         if since.elapsed() >= MOVER_ALLOWANCE * frozen.freezes.min(MAX_ALLOWANCES) {
             // A doubt about the thaw is no doubt about the caller's write.
             let own = &mut Retry::new(retry.attempt());
-            let thaw = range.command(Action::Thaw(frozen));
-            if let Ok(Some(Reply::Done(()))) = Box::pin(range.shard.try_execute(&thaw, own)).await {
+            let thaw = &mut range.command(Action::Thaw(frozen));
+            if let Ok(Some(Reply::Done(()))) =
+                Box::pin(range.shard.try_execute(router, thaw, own)).await
+            {
                 tracing::warn!("lifted the freeze of a range move that was taking too long");
                 return Ok(());
             }

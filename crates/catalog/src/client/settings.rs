@@ -59,7 +59,7 @@ impl Buckets<'_> {
         let needs_room = settings.encoded_len()
             > BucketSettings { revision: settings.revision, ..current }.encoded_len();
         let swap = Swap { checks, writes, needs_room, ..Swap::default() };
-        if self.router.maps.root.shard.swap(swap, retry).await? {
+        if self.router.swap(swap, retry).await? {
             return Ok(());
         }
         // An attempt whose answer was lost may be what made the checks fail.
@@ -115,7 +115,7 @@ impl Buckets<'_> {
     pub(super) async fn begin_undo(self, bucket: BucketName<'_>) -> Result<u64> {
         let retry = &mut self.router.retry();
         let keys = |_: &_| Query::keys([LAST_UNDO_NUMBER]);
-        let (root, guard, mut answer) = self.router.read(Destination::Root, retry, keys).await?;
+        let (_, guard, mut answer) = self.router.read(Destination::Root, retry, keys).await?;
         let value = answer.values.pop().flatten();
         // A restore keeps the versions' numbers, and not the count.
         let last = format::decode_value::<Counter>(&value)?.unwrap_or_default().value;
@@ -123,7 +123,7 @@ impl Buckets<'_> {
         let checks = vec![Entry { key: LAST_UNDO_NUMBER, value }];
         let writes = vec![Entry::new(LAST_UNDO_NUMBER, Some(&Counter { value: undo_number }))];
         // If this is declined, another has drawn that number since this call began, and they can share it.
-        root.shard.swap(Swap { checks, writes, ..Swap::default() }, retry).await?;
+        self.router.swap(Swap { checks, writes, ..Swap::default() }, retry).await?;
         self.spread_if_any(bucket, BucketTerms { undo_number, ..BucketTerms::default() }).await?;
         Ok(undo_number)
     }
@@ -145,7 +145,7 @@ impl Buckets<'_> {
     async fn note_feed(self, row: &Entry, record: Bucket, retry: &mut Retry) -> Result<bool> {
         let writes = vec![Entry::new(row.key.clone(), Some(&Bucket { has_feed: true, ..record }))];
         let swap = Swap { checks: vec![row.clone()], writes, ..Swap::default() };
-        self.router.maps.root.shard.swap(swap, retry).await
+        self.router.swap(swap, retry).await
     }
 
     /// The settings, and the checks that hold while neither they nor their bucket change.

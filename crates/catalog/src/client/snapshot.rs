@@ -61,7 +61,7 @@ impl Catalog {
     pub async fn reached(&self, id: ShardId) -> Result<Reached> {
         let retry = &mut self.router.retry();
         let shard = self.shard(id, retry).await?;
-        shard.with(Proof::Confirmed).swap(Swap::default(), retry).await?;
+        shard.with(Proof::Confirmed).swap(&self.router, Swap::default(), retry).await?;
         let (history, clock_ms) = self.history(id).await?;
         // An earlier leader may still answer, and knows less.
         let is_current = |mark: &Mark| *mark == history.tip(mark.write);

@@ -1,5 +1,7 @@
 //! Reading, listing, changing and removing the versions that a name has.
 
+use std::iter::repeat;
+
 use keelhaul_model::limits::ALIASES;
 use keelhaul_model::object::{
     Condition, Edit, ListVersions, ObjectInfo, Retention, VersionEntry, VersionPage, VersionRemoved,
@@ -112,8 +114,12 @@ impl Objects<'_> {
         let buckets = self.0.buckets();
         let retry = &mut buckets.router.retry();
         let (bucket, at) = buckets.locate(bucket, name, retry).await?;
-        let [from, until] = [version, Version(u64::MAX)].map(|it| at.garbage(Note::Version(it)));
-        for limit in [1, MOST_NOTES_SEARCHED] {
+        // An alias says nothing of its version's number, so all the name's notes are searched for it.
+        let is_alias = ALIASES.contains(&version.0);
+        let first = if is_alias { Version::NONE } else { version };
+        let [mut from, until] = [first, Version(u64::MAX)].map(|it| at.garbage(Note::Version(it)));
+        let limits = [1, MOST_NOTES_SEARCHED].into_iter();
+        for limit in limits.chain(repeat(SEARCHED_FOR_ALIAS).take_while(|_| is_alias)) {
             let query = |range: &Range| Query {
                 keys: vec![keys::generation(&range.start, bucket.id)],
                 ..Query::span(from.clone(), keys::just_after(&until).into(), Some(limit))
@@ -127,9 +133,8 @@ impl Objects<'_> {
                     return Ok(object);
                 }
             }
-            if answer.rows.is_empty() {
-                break;
-            }
+            let Some((last, _)) = answer.rows.last() else { break };
+            from = keys::just_after(last).into();
         }
         Ok(None)
     }

@@ -15,6 +15,11 @@ use crate::format::keys::{DRAFT_MAP, MAP_EPOCH, RESTORING};
 use crate::map::routes::Range;
 use crate::{Error, Result, format};
 
+/// Sends the changes of the map. The map has the revocations, so no change gets past one.
+struct MapEditor;
+
+impl crate::shard::Sender for MapEditor {}
+
 /// More partitions spread consecutive names over more shards, and a list must read every one of them.
 const DEFAULT_PARTITIONS: u32 = 16;
 
@@ -47,7 +52,7 @@ pub(crate) async fn create(maps: &Maps, map: ClusterMap) -> Result<Arc<ClusterMa
                 Swap { checks: vec![Entry::absent(MAP_EPOCH)], writes, ..Swap::default() }
             }
         };
-        root.swap(swap, retry).await?;
+        root.swap(&MapEditor, swap, retry).await?;
     }
 }
 
@@ -55,7 +60,11 @@ async fn create_guard(maps: &Maps, range: &Range) -> Result<()> {
     let guard = Guard { epoch: range.epoch, is_counted: true, ..Guard::default() };
     let checks = vec![Entry::absent(range.guard_key.clone())];
     let writes = vec![Entry::new(range.guard_key.clone(), Some(&guard))];
-    range.shard.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await.map(drop)
+    range
+        .shard
+        .swap(&MapEditor, Swap { checks, writes, ..Swap::default() }, &mut maps.retry())
+        .await
+        .map(drop)
 }
 
 pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<ClusterMap>> {
@@ -88,7 +97,7 @@ pub(crate) async fn update(maps: &Maps, mut next: ClusterMap) -> Result<Arc<Clus
         let mut writes = head.writes(&stored, &next);
         writes.push(Entry::new(delta_key(next.epoch), Some(&delta)));
         let checks = vec![Entry::new(MAP_EPOCH, Some(&head))];
-        if root.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
+        if root.swap(&MapEditor, Swap { checks, writes, ..Swap::default() }, retry).await? {
             // The same map, but one that shares the pages which its editor copied and left as they were.
             next = delta.apply(&stored).unwrap_or(next);
             break;

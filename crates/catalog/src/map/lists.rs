@@ -34,6 +34,7 @@ pub(super) fn visit(
         14: keeper.former_members,
         15: keeper.audited_incarnations,
         16: keeper.quorum_incarnations,
+        17: keeper.overdrawn_quotas,
     }
     Some(())
 }

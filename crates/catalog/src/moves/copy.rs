@@ -171,7 +171,8 @@ impl Mover<'_> {
         let checks = vec![Entry::new(MoveKeys::LATEST, latest.as_ref())];
         if is_used {
             // A read can see the files of a delivery before its other writes. A command cannot.
-            if !shard.swap(Swap { checks, ..Swap::default() }, retry).await? {
+            if !shard.swap(&super::mover::Moving, Swap { checks, ..Swap::default() }, retry).await?
+            {
                 return Err(Error::Conflict);
             }
             return Err(Error::Invalid(format!(

@@ -19,6 +19,11 @@ use crate::shard::retry::Retry;
 use crate::transport::{Proof, Query};
 use crate::{Error, Result, format};
 
+/// Sends a move's commands.
+pub(super) struct Moving;
+
+impl crate::shard::Sender for Moving {}
+
 /// So few entries of the log are delivered with the range frozen.
 const SHORT_LOG: u64 = 32;
 
@@ -315,7 +320,12 @@ impl<'a> Mover<'a> {
     }
 
     async fn tell_source(&self, step: Action) -> Result<()> {
-        match self.source.shard.execute(&self.source.command(step), &mut self.maps.retry()).await? {
+        match self
+            .source
+            .shard
+            .execute(&Moving, self.source.command(step), &mut self.maps.retry())
+            .await?
+        {
             Reply::Done(()) => Ok(()),
             _ => Err(Error::Conflict),
         }
@@ -335,6 +345,10 @@ impl<'a> Mover<'a> {
 
     /// A repeat of an attempt that was applied after all is a conflict, which does no harm.
     async fn swap(&self, shard: &Shard, swap: Swap) -> Result<()> {
-        shard.swap(swap, &mut self.maps.retry()).await?.then_some(()).ok_or(Error::Conflict)
+        shard
+            .swap(&Moving, swap, &mut self.maps.retry())
+            .await?
+            .then_some(())
+            .ok_or(Error::Conflict)
     }
 }

@@ -18,6 +18,17 @@ use crate::timers::SUSPECT_AFTER;
 use crate::transport::{Answer, AttemptContext, Fault, Proof, Query, ShardClient};
 use crate::{Error, Result, format};
 
+/// On whose behalf a command is sent. None can be sent without one.
+///
+/// Code that serves a client has only its `Router`, which checks the client's token (O-55). Each part that
+/// works for the cluster itself has a sender that no other part can name.
+pub(crate) trait Sender: Sync {
+    /// The revocation that an attempt at `action` is to name. It fails if that may not be made.
+    fn clear(&self, _action: &Action) -> Result<Option<u64>> {
+        Ok(None)
+    }
+}
+
 /// The methods whose names begin with `try` make one attempt. If that gets no answer they pause,
 /// and give `None`, so that the caller can look at the map before the next.
 #[derive(Clone)]
@@ -110,9 +121,13 @@ impl Shard {
     /// A reply that says that the command failed comes as an error.
     pub(crate) async fn try_execute(
         &self,
-        command: &Command,
+        sender: &impl Sender,
+        command: &mut Command,
         retry: &mut Retry,
     ) -> Result<Option<Reply>> {
+        if let Some(action) = &command.action {
+            command.revoked_in = sender.clear(action).map_err(|error| retry.failure(error))?;
+        }
         if Instant::now() >= retry.deadline {
             return Err(retry.failure(Error::Unavailable("no time was left to commit".into())));
         }
@@ -133,9 +148,14 @@ impl Shard {
         }
     }
 
-    pub(crate) async fn execute(&self, command: &Command, retry: &mut Retry) -> Result<Reply> {
+    pub(crate) async fn execute(
+        &self,
+        sender: &impl Sender,
+        mut command: Command,
+        retry: &mut Retry,
+    ) -> Result<Reply> {
         loop {
-            if let Some(reply) = self.try_execute(command, retry).await? {
+            if let Some(reply) = self.try_execute(sender, &mut command, retry).await? {
                 return Ok(reply);
             }
         }
@@ -154,8 +174,15 @@ impl Shard {
 
     /// Says whether the checks held. They may have failed because an earlier attempt of this very
     /// call was applied, so a caller that reads again must be able to recognise its own work.
-    pub(crate) async fn swap(&self, swap: Swap, retry: &mut Retry) -> Result<bool> {
-        self.execute(&command(Bytes::new(), Epoch(0), Action::Swap(swap)), retry).await?.is_done()
+    pub(crate) async fn swap(
+        &self,
+        sender: &impl Sender,
+        swap: Swap,
+        retry: &mut Retry,
+    ) -> Result<bool> {
+        self.execute(sender, command(Bytes::new(), Epoch(0), Action::Swap(swap)), retry)
+            .await?
+            .is_done()
     }
 }
 

@@ -35,7 +35,7 @@ impl Keys for Store {
 
 /// Whether the keeper's last command would remove anything from `store`, at a leader with these clocks.
 fn purges(keeper: &Gateway, store: &mut Store, clock: Clock, wall_ms: u64) -> bool {
-    let context = Context { clock, wall_ms, is_full: false };
+    let context = Context { clock, wall_ms, ..Context::default() };
     let effects = evaluate(&keeper.tap.last_command(), store, &context).effects;
     effects.iter().any(|effect| matches!(effect, Effect::Delete(_)))
 }

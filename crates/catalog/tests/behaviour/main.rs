@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod aliases;
 mod audits;
 mod buckets;
 mod clocks;
@@ -24,6 +25,7 @@ mod restores;
 mod revocations;
 mod revoked_urls;
 mod salvage;
+mod shares;
 mod terms;
 mod undo_numbers;
 mod uploads;

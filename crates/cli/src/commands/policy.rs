@@ -210,7 +210,7 @@ async fn prepare_resumption(client: &Client) -> keelhaul_client::Result<Policy> 
 }
 
 fn show(policy: &Policy) -> anyhow::Result<()> {
-    for Revocation { token_id, tenant, subject, expires } in &policy.revocations {
+    for Revocation { token_id, tenant, subject, expires, .. } in &policy.revocations {
         let now = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
         let left = expires.map(|at| Duration::from_secs(at.saturating_sub(now)));
         let left =

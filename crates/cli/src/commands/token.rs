@@ -54,9 +54,8 @@ pub(super) fn revocation_of(word: String) -> anyhow::Result<Revocation> {
         let token_id = Claims::parse_id(word).unwrap_or(word.to_owned());
         return Ok(Revocation { token_id, ..Revocation::default() });
     }
-    let Claims { id, tenant, expires, .. } =
-        Claims::unverified(word).context("that is not a token")?;
-    Ok(Revocation { token_id: id, tenant, subject: String::new(), expires: Some(expires) })
+    let Claims { id, tenant, .. } = Claims::unverified(word).context("that is not a token")?;
+    Ok(Revocation { token_id: id, tenant, token: word.clone(), ..Revocation::default() })
 }
 
 /// The same for the subject as it looks, if it has a stray space or the like. A token may have either spelling.
@@ -71,7 +70,7 @@ pub(super) fn as_it_looks(entry: &Revocation) -> Option<Revocation> {
 pub(super) fn checked(entry: Revocation) -> anyhow::Result<Revocation> {
     if entry.token_id.is_empty() {
         ensure!(Claims::unverified(&entry.subject).is_none(), "that is a token, and not a subject");
-    } else if entry.expires.is_none() {
+    } else if entry.token.is_empty() {
         ensure!(
             Claims::parse_id(&entry.token_id).is_some(),
             "that is neither a token nor a token's id, which is 32 hexadecimal digits. For a subject, \

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use heck::ToSnakeCase;
+use keelhaul_model::limits::MAX_NAME_BYTES;
 use keelhaul_model::log_batch::timestamp;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Deleted, Via, Written};
@@ -19,6 +20,10 @@ use crate::metrics::Activity;
 use crate::session::Session;
 use crate::state::Gateway;
 use crate::target::Target;
+
+/// No real address, method or error is longer.
+const MAX_WORD_BYTES: usize = 64;
+const MAX_ACCESS_KEY_BYTES: usize = 128;
 
 /// A request that is to be logged. That happens when this is dropped, however the request ends.
 pub(crate) struct Entry {
@@ -144,26 +149,31 @@ impl Drop for Entry {
                 subject: &claims.subject,
                 operation: line.operation,
                 bucket: &line.log.rule.bucket,
-                name: &line.name,
+                name: cut(&line.name, MAX_NAME_BYTES),
                 version: line.version.or(read),
                 bytes: line.bytes.unwrap_or_else(|| activity.moved_bytes()),
-                result: &self.result,
+                result: cut(&self.result, MAX_WORD_BYTES),
                 address: self.session.address,
                 tenant: &claims.tenant,
                 token_id: &claims.id,
                 gateway: self.gateway.node.name(),
                 request: activity.id,
                 duration_ms,
-                method: self.refusal.as_ref().map(|(method, _)| &**method),
+                method: self.refusal.as_ref().map(|(method, _)| cut(method, MAX_WORD_BYTES)),
                 via: self.via.as_ref().map(|via| ViaRecord {
-                    address: &via.address,
-                    access_key: &via.access_key,
+                    address: cut(&via.address, MAX_WORD_BYTES),
+                    access_key: cut(&via.access_key, MAX_ACCESS_KEY_BYTES),
                     url_id: via.url_id.map(|id| hex(id).to_string()),
                 }),
             };
             line.log.append(&json_line(&record));
         }
     }
+}
+
+/// A request is logged even if it is refused, so nothing has checked the length of what it says.
+fn cut(text: &str, bytes: usize) -> &str {
+    &text[..text.floor_char_boundary(bytes)]
 }
 
 pub(super) fn json_line(record: &impl Serialize) -> Vec<u8> {

@@ -17,10 +17,10 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::buffer::{Log, Records};
 use super::record::json_line;
-use crate::clock;
 use crate::commit::Saver;
 use crate::put::driving;
 use crate::state::Gateway;
+use crate::{clock, quotas};
 
 /// Shorter loses fewer records in a crash, and makes more objects.
 const INTERVAL: Duration = Duration::from_secs(1);
@@ -74,8 +74,7 @@ pub(super) async fn run(gateway: &Gateway, log: Arc<Log>, mut from_ms: u64) {
     }
 }
 
-/// A repeat writes the same bytes under the same name. No quota refuses it, or whoever could fill one could
-/// hide their requests.
+/// A repeat writes the same bytes under the same name.
 async fn save(
     gateway: &Gateway,
     log: &Log,
@@ -86,6 +85,7 @@ async fn save(
     log.give_memory(memory);
     let memory = memory.ok_or_else(|| Error::new(ErrorKind::Busy, "there is no memory for it"))?;
     let bucket = BucketName { tenant: &log.rule.tenant, name: &log.to.bucket };
+    quotas::check_log(&gateway.maps.borrow(), bucket)?;
 
     let gap = (records.dropped > 0).then(|| {
         json_line(&json!({

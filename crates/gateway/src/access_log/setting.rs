@@ -8,18 +8,15 @@ use keelhaul_model::cluster::node_request::{FetchMap, Operation};
 use keelhaul_model::object::{LogTo, ReportRefusal};
 use keelhaul_model::{Error, ErrorKind, now_ms};
 use keelhaul_node::token::Verb;
-use prost::Message;
 
 use crate::call::{Answer, Call};
-use crate::policy::{MAX_TENANTS_BYTES, bytes_of, lifecycle_bytes};
 use crate::revoking;
-use crate::settings::MAX_TENANT_RULE_BYTES;
 use crate::validate::{self, invalid};
 
 /// It leaves room in a name for the bucket's, the times and the gateway's.
 const MAX_PREFIX_BYTES: usize = 512;
 
-/// Fails unless the caller could write `to` itself, and the cluster map has room for the rule.
+/// Fails unless the caller could write `to` itself.
 pub(crate) async fn check(call: Call<'_>, bucket: BucketName<'_>, to: &LogTo) -> Result<(), Error> {
     if to.bucket.is_empty() {
         return Ok(());
@@ -32,17 +29,7 @@ pub(crate) async fn check(call: Call<'_>, bucket: BucketName<'_>, to: &LogTo) ->
         reason: format!("{}, which is to hold the log", to.bucket),
         ..error.into()
     })?;
-    let map = call.gateway.maps.borrow().clone();
-    let others = map.policy.access_logs.iter().filter(|it| !bucket.has_log(it));
-    let bytes: usize =
-        others.filter(|it| it.tenant == bucket.tenant).map(Message::encoded_len).sum();
-    if bucket.log_in(&map).is_none() {
-        // With room for the names of the tenant and the bucket, and for the time.
-        let own = to.encoded_len() + bucket.tenant.len() + 128;
-        let all = lifecycle_bytes(&map.policy) + bytes_of(&map.policy.access_logs) + own;
-        validate::at_most("the tenants' lifecycle rules and logs", all, MAX_TENANTS_BYTES)?;
-    }
-    validate::at_most("the tenant's list of logs", bytes + to.encoded_len(), MAX_TENANT_RULE_BYTES)
+    Ok(())
 }
 
 /// The setting that a request for `wanted` leaves.
@@ -51,8 +38,14 @@ pub(crate) fn changed(present: Option<LogTo>, wanted: LogTo) -> Option<LogTo> {
     same.or(Some(LogTo { since_ms: now_ms(), ..wanted })).filter(|it| !it.bucket.is_empty())
 }
 
-/// Succeeds once every gateway logs as the map says.
-pub(crate) async fn await_every_gateway(call: Call<'_>) -> Result<(), Error> {
+/// Succeeds once every gateway logs as the bucket's settings say.
+pub(crate) async fn await_every_gateway(
+    call: Call<'_>,
+    bucket: BucketName<'_>,
+) -> Result<(), Error> {
+    // Another gateway may have taken the last room since the commit.
+    let settings = call.catalog().buckets().settings_if_any(bucket).await?;
+    bucket.check_room_for_log(&settings.log_to, &*call.catalog().map().await)?;
     super::catch_up(call.gateway).await?;
     let advice = "the setting is recorded, but a gateway that has not confirmed it logs nothing until it \
                   reaches the root shard or starts again. Set it again to check";

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use futures::{StreamExt, stream};
 use keelhaul_model::object::configure_bucket::{Change, Document};
 use keelhaul_model::object::request::Operation;
-use keelhaul_model::object::{BucketSettings, ConfigureBucket, RevokedUrl};
+use keelhaul_model::object::{BucketSettings, ConfigureBucket, List, ListVersions, RevokedUrl};
 use keelhaul_model::{ErrorKind, now_ms};
+use keelhaul_node::token::Claims;
 use prost::Message;
 
-use crate::cluster::{Cluster, Plan};
+use crate::cluster::{Cluster, HOUR, Plan, TENANT};
 use crate::peer::BUCKET;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -56,4 +57,19 @@ async fn o_126_more_urls_can_be_revoked_than_fit_in_the_settings_and_a_read_with
     let rest = configure(ConfigureBucket { urls_after: first.urls_next, ..<_>::default() }).await;
     assert_eq!((first.more_urls, rest.more_urls), (true, false));
     assert_eq!([first.revoked_urls, rest.revoked_urls].concat(), all.revoked_urls);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_4_a_token_that_may_only_read_has_nothing_recorded() {
+    let (cluster, owner) = Cluster::start(Plan::default()).await;
+    let grants = vec!["read,list:*".parse().unwrap()];
+    let reader = cluster.connect(&Claims { grants, ..Claims::new(TENANT, "reader", HOUR) }).await;
+    let absent = ConfigureBucket { bucket: "absent".into(), call: Some(1), ..<_>::default() };
+    let list = Some(List { bucket: BUCKET.into(), ..List::default() });
+    let undo = ListVersions { list, begins_undo: true, ..<_>::default() };
+    let (absent, undo) = (Operation::ConfigureBucket(absent), Operation::ListVersions(undo));
+    assert_eq!(reader.page(absent.clone()).await, Err(ErrorKind::Forbidden));
+    assert_eq!(reader.page(undo.clone()).await, Err(ErrorKind::Forbidden));
+    assert_eq!(owner.page(absent).await, Err(ErrorKind::BucketNotFound));
+    owner.page(undo).await.unwrap();
 }

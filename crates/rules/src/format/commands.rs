@@ -112,7 +112,7 @@ impl Action {
             }
             Self::Write(_) | Self::CreateMultipart(_) | Self::AbortMultipart(_) => true,
             Self::Swap(_) | Self::CreateBucket(_) | Self::BeginBucketDelete(_) => true,
-            Self::RevokeUrl(_) => true,
+            Self::RevokeUrl(_) | Self::NoteRefusal(_) => true,
             _ => false,
         }
     }

@@ -53,6 +53,9 @@ pub struct Guard {
     /// Clients' changes are turned back unless their tokens were checked after this revocation (O-55).
     #[prost(uint64, tag = "11")]
     pub revoked_in: u64,
+    /// No alias whose receipt has been purged was higher.
+    #[prost(uint64, tag = "12")]
+    pub alias_floor: u64,
     /// Set if the catalog has been restored from a backup.
     #[prost(message, optional, tag = "20")]
     pub restored: Option<Restored>,

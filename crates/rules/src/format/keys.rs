@@ -84,7 +84,7 @@ pub enum Space {
     /// Suffix: the id of the first version that had the layout.
     Shared = b's',
     Tombstone = b't',
-    /// Suffix: the digest of the idempotency key.
+    /// Suffix: the digest of the idempotency key, or an alias that has been used.
     Receipt = b'r',
     /// The same, for the chosen keys whose retention time has passed, so that no purge need read them.
     OldReceipt = b'u',
@@ -138,6 +138,8 @@ pub enum Space {
     BucketReceipt = b'R',
     /// By tenant and a number: see [`refusal`].
     Refusal = b'U',
+    /// By tenant: how many bytes its rows take here. By tenant and name: how many of those are places.
+    Holding = b'H',
     /// By name.
     Election = b'L',
     /// The latest changes to the cluster map.

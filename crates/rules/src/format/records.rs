@@ -242,6 +242,9 @@ pub struct Receipt {
     /// See [`ObjectInfo::alias`].
     #[prost(fixed64, tag = "30")]
     pub alias: u64,
+    /// Unless this is 0, it is no key's result, and only says that a version has been given this alias.
+    #[prost(fixed64, tag = "31")]
+    pub spent_alias: u64,
 }
 
 impl Receipt {

@@ -105,7 +105,7 @@ pub struct Failure {
 }
 
 /// The order is part of the format, so add only at the end.
-const ERRORS: [fn(String) -> Error; 10] = [
+const ERRORS: [fn(String) -> Error; 11] = [
     Error::Invalid,
     Error::Corrupt,
     |_| Error::UploadNotFound,
@@ -116,6 +116,7 @@ const ERRORS: [fn(String) -> Error; 10] = [
     |_| Error::Superseded,
     |_| Error::Full,
     |_| Error::WouldGrow,
+    Error::ShareUsedUp,
 ];
 
 impl From<Error> for Failure {

@@ -5,6 +5,7 @@
 //! or long after it was sent, so every rule must be safe whenever it runs.
 
 mod absence;
+mod alias;
 mod buckets;
 mod checkpoints;
 mod collect;
@@ -18,6 +19,7 @@ mod purge;
 mod retention;
 mod revise;
 mod revoked_urls;
+mod shares;
 mod swap;
 mod terms;
 mod versions;
@@ -28,6 +30,7 @@ use bytes::Bytes;
 use keelhaul_model::Epoch;
 
 pub use self::purge::Purgeable;
+use self::shares::Share;
 use self::view::View;
 pub use self::write::holds;
 use crate::context::{Context, Effect, Keys};
@@ -57,11 +60,16 @@ pub(crate) fn run(
     let departure = view.guard.departure.clone();
     let is_tenants = is_tenants(&action);
     let is_swap = matches!(action, Action::Swap(_));
-    let reply = apply(&mut view, action)?;
-    if is_tenants && view.context.is_full && view.only_adds() {
-        // An answer that leaves no receipt must not be given, since a repeat might get another.
-        return Err(Error::Full);
+    let share = Share::of(&mut view, &action)?;
+    if let Some(share) = share.as_ref().filter(|it| it.is_used_up()) {
+        view.no_room.get_or_insert_with(|| share.refusal());
     }
+    let reply = apply(&mut view, action)?;
+    if is_tenants && view.no_room.is_some() && view.only_adds() {
+        // An answer that leaves no receipt must not be given, since a repeat might get another.
+        view.need_room()?;
+    }
+    shares::settle(&mut view, share.as_ref())?;
     // Whoever loads records by a swap loads their tallies and indexes too.
     if !is_swap {
         ledger::settle(&mut view)?;

@@ -112,6 +112,7 @@ impl Purgeable {
                 if let Some(date_ms) = receipt.upload_date() {
                     guard.expired_uploads.insert(date_ms, wall_ms);
                 }
+                guard.alias_floor = guard.alias_floor.max(receipt.spent_alias);
                 let before_ms = match receipt.brief {
                     true => &mut guard.brief_before_ms,
                     false => &mut guard.lasting_before_ms,

@@ -80,7 +80,7 @@ pub(super) fn set(
         (info.version, new.stamp_ms) = (version, view.stamp_ms());
         info.follow(former_ms);
         new.undo_number = bucket.undo_number;
-        info.set_alias(alias);
+        info.set_alias(super::alias::take(view, at, alias));
     }
     new.info = info;
     view.put(at.object(), &new);

@@ -20,7 +20,7 @@ pub(super) fn revoke(view: &mut View<'_>, command: RevokeUrl) -> Result<Reply> {
         return Ok(Reply::DECLINED);
     }
     let mut log = view.get::<UrlLog>(&Space::UrlLog.key(&bucket))?.unwrap_or_default();
-    log.overdraft = if view.context.is_full { log.overdraft.saturating_add(1) } else { 0 };
+    log.overdraft = if view.no_room.is_some() { log.overdraft.saturating_add(1) } else { 0 };
     if log.overdraft > OVERDRAFT_URLS {
         view.need_room()?;
     }

@@ -24,6 +24,8 @@ pub(super) struct View<'a> {
     /// The sender's wall clock.
     pub(super) sent_ms: u64,
     pub(super) effects: Vec<Effect>,
+    /// Why the command may add no records, if it may not.
+    pub(super) no_room: Option<Error>,
     /// The guard's floor and horizons, as they were before the command.
     bounds: (Version, Stamp, Stamp),
 }
@@ -38,7 +40,8 @@ impl<'a> View<'a> {
     ) -> Result<Self> {
         let guard: Guard = format::decode_value(&keys.get(&guard_key))?.unwrap_or_default();
         let bounds = (guard.floor, guard.brief_before_ms, guard.lasting_before_ms);
-        Ok(Self { keys, guard_key, context, guard, sent_ms, effects: Vec::new(), bounds })
+        let no_room = context.is_full.then_some(Error::Full);
+        Ok(Self { keys, guard_key, context, guard, sent_ms, effects: Vec::new(), no_room, bounds })
     }
 
     pub(super) fn bytes(&mut self, key: &[u8]) -> Option<Bytes> {
@@ -117,9 +120,9 @@ impl<'a> View<'a> {
         Receipt::lasting(key, self.stamp_ms(), self.sent_ms)
     }
 
-    /// Fails if the shard is too full to take more records.
+    /// Fails if the shard, or the tenant's share of it, is too full to take more records.
     pub(super) fn need_room(&self) -> Result<()> {
-        if self.context.is_full { Err(Error::Full) } else { Ok(()) }
+        self.no_room.clone().map_or(Ok(()), Err)
     }
 
     /// Fails if a receipt for `key` could have been purged or lost.
@@ -183,8 +186,17 @@ impl<'a> View<'a> {
             let (guard_key, guard, effects) =
                 (self.guard_key.clone(), self.guard.clone(), Vec::new());
             let (context, sent_ms, bounds) = (self.context, self.sent_ms, self.bounds);
-            let mut view =
-                View { keys: &mut keys, guard_key, context, guard, sent_ms, effects, bounds };
+            let no_room = self.no_room.clone();
+            let mut view = View {
+                keys: &mut keys,
+                guard_key,
+                context,
+                guard,
+                sent_ms,
+                effects,
+                no_room,
+                bounds,
+            };
             rule(&mut view, item)?;
             for effect in view.effects {
                 match effect {

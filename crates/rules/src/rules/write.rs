@@ -11,7 +11,7 @@ use keelhaul_model::{Version, etag_digest};
 
 use super::versions::Versions;
 use super::view::View;
-use super::{absence, checkpoints, collect, feed, live, multipart, retention, revise};
+use super::{absence, alias, checkpoints, collect, feed, live, multipart, retention, revise};
 use crate::format::commands::{Content, Intent, Removal, Write, WriteStep};
 use crate::format::keys::{NamePosition, Note, Space};
 use crate::format::records::{BucketState, GarbageRecord, Outcome, Progress, Receipt, Record};
@@ -233,7 +233,7 @@ fn store(
         multipart::complete(view, position, completion, size)?;
     }
     let (version, former_ms) = versions.advance(view, state.record.take())?;
-    (receipt.version, receipt.alias) = (version, intent.alias);
+    (receipt.version, receipt.alias) = (version, alias::take(view, position, intent.alias));
     receipt.versioned = versions.are_kept();
     receipt.live_id = live::committed_id(view, intent, state.progress.as_ref())?;
     // The receipt lives in the object's record, so a fresh upload adds one key.
@@ -242,7 +242,7 @@ fn store(
     (record.info.retention_ms, record.info.past) = (versions.retention_ms(), view.new_past());
     record.info.follow(former_ms);
     record.undo_number = state.bucket.undo_number;
-    record.info.set_alias(intent.alias);
+    record.info.set_alias(receipt.alias);
     let of_upload = upload.and_then(|it| retention::of_upload(view, &it));
     for asked in of_upload.iter().chain(intent.retention.as_deref()) {
         retention::raise(view, &mut record.info, record.stamp_ms, asked);

@@ -53,7 +53,7 @@ impl Shard {
             sent_ms: wall_ms,
             action: Some(action),
         };
-        let context = Context { clock, wall_ms, is_full: self.is_full };
+        let context = Context { clock, wall_ms, is_full: self.is_full, quota_bytes: None };
         let evaluated = evaluate(&format::encode(&command), self, &context);
         for effect in &evaluated.effects {
             match effect.clone() {

@@ -620,6 +620,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             now,
             wall_ms,
             is_full: self.health.is_shard_full(self.usage.is_full),
+            quota_bytes: self.usage.quota_bytes,
             may_tick: self.health.may_tick(),
             is_warm,
         };

@@ -75,6 +75,7 @@ pub(super) struct Inputs<'a, S> {
     pub(super) now: Instant,
     pub(super) wall_ms: u64,
     pub(super) is_full: bool,
+    pub(super) quota_bytes: Option<u64>,
     /// The other members' clocks allow a tick.
     pub(super) may_tick: bool,
     /// A majority of proven members has voted for this leader.
@@ -116,7 +117,8 @@ impl<C> Sequencer<C> {
         inputs: &Inputs<'_, S>,
         actions: &mut Vec<Action<C>>,
     ) -> Result<Option<Payload>, DiskError> {
-        let Inputs { settings, store, index, now, wall_ms, is_full, may_tick, is_warm } = *inputs;
+        let Inputs { settings, store, index, now, wall_ms, is_full, may_tick, is_warm, .. } =
+            *inputs;
         if let Some(payload) = self.prover.next_entry(is_warm, now, wall_ms)? {
             for effect in payload.clone().into_effects() {
                 self.overlay.record(index, &effect?);
@@ -154,8 +156,12 @@ impl<C> Sequencer<C> {
             self.ticked_ms = wall_ms;
             payload.clock_ms = Some(self.clock_ms);
         }
-        let context =
-            Context { clock: Clock { now_ms: self.clock_ms, period_ms }, wall_ms, is_full };
+        let context = Context {
+            clock: Clock { now_ms: self.clock_ms, period_ms },
+            wall_ms,
+            is_full,
+            quota_bytes: inputs.quota_bytes,
+        };
 
         let (mut answers, mut bytes, mut count) = (Vec::new(), 0, 0);
         while let Some(call) = waiting.pop_front_if(|call| {

@@ -236,6 +236,8 @@ pub struct DiskUsage {
     pub log_entries: Option<u64>,
     /// The disk or the quota is nearly used up.
     pub is_full: bool,
+    /// That quota, if there is one.
+    pub quota_bytes: Option<u64>,
 }
 
 /// A failure of a member's own disk. The member must be dropped, and started anew.

@@ -100,7 +100,8 @@ impl<E: Engine> Run<E> {
         }
         let Figures { flushed, bytes, keys, compaction_backlog_bytes } = store.figures()?;
         let on_disk = self.folder.free_bytes()?.saturating_sub(LEAST_FREE_BYTES + bytes / 8);
-        let room = self.server.config.quota.map_or(u64::MAX, |it| it.0.saturating_sub(bytes));
+        let quota_bytes = self.server.config.quota.map(|it| it.0);
+        let room = quota_bytes.map_or(u64::MAX, |it| it.saturating_sub(bytes));
         let room = room.min(on_disk);
 
         metrics.store_bytes.set(bytes as i64);
@@ -115,7 +116,14 @@ impl<E: Engine> Run<E> {
             (CEILING_FACTOR * bytes.max(log_limit)).min((on_disk + self.log.bytes()) / 2);
         let log_ceiling = log_ceiling.max(log_limit);
         let log_entries = Some(self.server.config.log_entries());
-        Ok(DiskUsage { flushed, log_limit, log_ceiling, log_entries, is_full: room == 0 })
+        Ok(DiskUsage {
+            flushed,
+            log_limit,
+            log_ceiling,
+            log_entries,
+            is_full: room == 0,
+            quota_bytes,
+        })
     }
 
     /// The store frees room only as it is written to, and a full shard refuses most writes.

@@ -403,6 +403,7 @@ impl World {
             log_ceiling: self.conditions.log_limit.saturating_mul(2),
             log_entries: None,
             is_full: self.now < self.members[seat].full_until,
+            quota_bytes: None,
         };
         self.tell(seat, Input::Measured(usage));
         let rest = self.rng.up_to(self.plan.timeout * 2);

@@ -23,6 +23,11 @@ use crate::shard::retry::Retry;
 use crate::transport::Query;
 use crate::{Error, format};
 
+/// Sends the commands that fill a range.
+struct Loading;
+
+impl crate::shard::Sender for Loading {}
+
 /// Fewer rows of one space are not worth a table file, which each member must sync and then keep open.
 const LEAST_TABLE_ROWS: usize = 512;
 
@@ -156,7 +161,7 @@ impl Loader {
     }
 
     async fn swap(&self, swap: Swap) -> Result<bool, Error> {
-        self.shard.swap(swap, &mut Retry::until(Instant::now() + self.timeout)).await
+        self.shard.swap(&Loading, swap, &mut Retry::until(Instant::now() + self.timeout)).await
     }
 }
 
@@ -193,7 +198,7 @@ pub(super) async fn set_guard(maps: &Maps, range: &Range, guard: &Guard) -> Resu
         let offset_ms = if guard.epoch == Epoch(0) { 0 } else { offset_ms };
         let write = Entry::new(key.clone(), Some(&Guard { offset_ms, ..guard.clone() }));
         let (checks, writes) = (vec![stored], vec![sent.insert(write).clone()]);
-        if range.shard.swap(Swap { checks, writes, ..Swap::default() }, retry).await? {
+        if range.shard.swap(&Loading, Swap { checks, writes, ..Swap::default() }, retry).await? {
             return Ok(());
         }
     }

@@ -34,6 +34,11 @@ use crate::transport::recovery::Carried;
 use crate::transport::{MemberStatus, Query};
 use crate::{Error, format};
 
+/// Sends a restore's commands for the root.
+struct Restoring;
+
+impl crate::shard::Sender for Restoring {}
+
 /// The dates up to the latest clock are refused, so a member that is ahead by more than this would
 /// have the gateways give out dates that are far from true.
 const CLOCK_TOLERANCE_MS: u64 = 60_000;
@@ -99,7 +104,7 @@ pub(crate) async fn restore(
     writes.push(Entry::new(ROOT_GUARD, Some(&root_guard)));
     writes.push(Entry::new(LAST_BUCKET_ID, Some(&Counter { value: leap })));
     let publish = Swap { checks: vec![Entry::absent(MAP_EPOCH)], writes, ..Swap::default() };
-    maps.root.shard.swap(publish, &mut maps.retry()).await?;
+    maps.root.shard.swap(&Restoring, publish, &mut maps.retry()).await?;
     Ok(())
 }
 
@@ -131,7 +136,8 @@ async fn reserve(maps: &Maps, routes: &Routes, leap: u64) -> Result<(), BackupEr
     if !is_used {
         let checks = [MAP_EPOCH, DRAFT_MAP, RESTORING].map(Entry::absent).into();
         let writes = vec![Entry::new(RESTORING, Some(&mark))];
-        root.swap(Swap { checks, writes, ..Swap::default() }, &mut maps.retry()).await?;
+        root.swap(&Restoring, Swap { checks, writes, ..Swap::default() }, &mut maps.retry())
+            .await?;
     }
     let is_ours = root.get(RESTORING, &mut maps.retry()).await? == Some(mark);
     if is_ours { Ok(()) } else { Err(BackupError::NotEmpty) }

@@ -348,3 +348,9 @@ pub(crate) fn sample_rows(
     rows.sort();
     rows
 }
+
+/// Has this process, and so its shards, work as in a cluster whose upgrade has been finished.
+pub(crate) fn take_newest_level() {
+    use keelhaul_model::level;
+    level::learn(keelhaul_model::chunk::Levels { level: level::OWN, floor: level::OWN }).unwrap();
+}

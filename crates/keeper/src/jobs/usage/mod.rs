@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use keelhaul_catalog::Totals;
 use keelhaul_model::cluster::QuotaRule;
+use keelhaul_model::level;
 
 use super::Job;
 use crate::timers::ROUND;
@@ -24,6 +25,15 @@ impl Job for Quotas {
         let edit = keeper.edit_map(|map| {
             map.keeper.reached_quotas =
                 map.policy.quotas.iter().filter_map(|rule| reached(rule, &totals)).collect();
+            if level::in_force() >= 8 {
+                let reached = map.keeper.reached_quotas.iter();
+                let is_overdrawn = |it: &&QuotaRule| {
+                    it.quota.is_some_and(|quota| {
+                        quota.is_overdrawn_by(totals.of(&it.tenant, &it.bucket))
+                    })
+                };
+                map.keeper.overdrawn_quotas = reached.filter(is_overdrawn).cloned().collect();
+            }
             Ok(())
         });
         edit.await.map(|()| ROUND)

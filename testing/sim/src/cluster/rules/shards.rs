@@ -84,7 +84,12 @@ impl Shards {
 
     fn run(&self, shard: usize, command: &Bytes) -> Bytes {
         let State { rows, is_full, .. } = &mut *self.0.lock();
-        let context = Context { clock: clock(shard), wall_ms: now_ms(), is_full: *is_full };
+        let context = Context {
+            clock: clock(shard),
+            wall_ms: now_ms(),
+            is_full: *is_full,
+            quota_bytes: None,
+        };
         let (evaluated, Rows(rows)) =
             (evaluate(command, &mut rows[shard], &context), &mut rows[shard]);
         for effect in evaluated.effects {
