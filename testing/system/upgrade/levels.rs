@@ -89,8 +89,8 @@ fn the_version_and_the_status_give_the_release_the_commit_and_the_formats() {
     let program = &status["upgrade"]["programs"][0];
     let [release, commit] = ["release", "commit"].map(|it| program[it].as_str().unwrap());
     let formats: Formats = serde_json::from_value(status["upgrade"]["formats"].clone()).unwrap();
-    let expected =
-        format!("keelhaul {release} (commit {commit})\nlevel {OWN}\nformats: {formats}\n");
+    let levels = format!("level {OWN}, and serves at {}", OWN - 1);
+    let expected = format!("keelhaul {release} (commit {commit})\n{levels}\nformats: {formats}\n");
     assert_eq!((version, release), (expected, env!("CARGO_PKG_VERSION")));
     assert_eq!(cluster.run(&FINISH), format!("the cluster is at level {OWN}\n"));
 }
