@@ -4,6 +4,7 @@
 It answers only once the stream is saved. So the notifier is its queue, and it needs no memory.
 """
 
+import hashlib
 import json
 import secrets
 import subprocess
@@ -25,10 +26,15 @@ exec ffmpeg -v error -nostdin -xerror ${FFMPEG_OPTIONS:-} -i /dev/fd/3 -vf scale
 
 
 def encode(bucket: str, film: str) -> bool:
+    # A notifier that is restarted sends an event again while its first job goes on. So a film's jobs
+    # take turns, and each opens the master that is there by then. The lock outlives this worker.
+    lock = hashlib.sha256(f"{bucket}/{film}".encode()).hexdigest()
+    turn = ["flock", f"{tempfile.gettempdir()}/keelhaul-ingest-{lock}"]
     with tempfile.TemporaryDirectory() as folder:
         job = ["sh", "-ec", ENCODE, "encode", folder, film, secrets.token_hex(4)]
         print(f"encoding {film}", flush=True)
-        return subprocess.call(["keelhaul", "run", f"kh://{bucket}", folder, "--", *job]) == 0
+        run = ["keelhaul", "run", f"kh://{bucket}", folder, "--", *job]
+        return subprocess.call([*turn, *run]) == 0
 
 
 class Handler(BaseHTTPRequestHandler):
