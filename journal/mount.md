@@ -4,7 +4,7 @@
 descriptors in `/proc`. Each version of an object has its own inode, so the kernel's cache never mixes two. We built it for its promises, and it is also
 the fastest of the four mounts that we timed, except at small puts.
 
-**Status:** in force. [The design](../docs/design/mount.md) says how it works now.
+**Status:** in force for reading and for `run`. [`mount` is now read-only](mount-is-read-only.md), and no close saves. [The design](../docs/design/mount.md) says how it works now.
 
 ## The problem
 

@@ -39,7 +39,6 @@ def measure(scene: Scene, options: argparse.Namespace) -> None:
 
     end, kills = time.monotonic() + options.seconds, Counter[str]()
     workers = [Worker(scene, it, folders) for it in range(WORKERS + 1)]
-    # Each is a process, since a process sees the files that it has not closed yet.
     processes = [multiprocessing.Process(target=it.work, args=(end,)) for it in workers[1:]]
     for process in processes:
         process.start()

@@ -125,8 +125,9 @@ def measure(scene: Scene, options: argparse.Namespace) -> None:
     rows = rows_of(options.master.absolute())
     for row in options.rows or rows:
         runs = defaultdict(list)
+        routes = [it for it in options.routes if it != "mount" or not rows[row][1]]
         for _ in range(options.rounds):
-            for route in options.routes:
+            for route in routes:
                 before = scene.fetched()
                 ended, saved = time_once(scene, route, *rows[row])
                 runs[route].append((saved, ended, (scene.fetched() - before) / 1e6))

@@ -1,12 +1,12 @@
-"""Programs that fight over a few names through mounts, and note what they were told."""
+"""Programs that fight over a few names, through mounts and jobs, and note what they were told."""
 
 import json
 import os
 import random
-import signal
 import subprocess
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -32,7 +32,7 @@ class Worker:
         self.log, self.serial = scene.folder / f"calls-{number}", number
 
     def work(self, end: float) -> None:
-        ways = [self.read] * 12 + [self.write] * 4 + [self.rename, self.die, self.job]
+        ways = [self.read] * 12 + [self.write] * 2 + [self.rename, self.die]
         while time.monotonic() < end:
             self.call(random.choice(ways), random.choice(NAMES))
             time.sleep(0.01)
@@ -42,7 +42,7 @@ class Worker:
             until("a mount serves", partial(self.call, self.read, name, "read-back"))
 
     def call(self, way: Callable[[int, Call], None], name: str, label: str = "") -> bool:
-        """Gives false if no mount is there. The bare folder is not written."""
+        """Gives false if no mount is there."""
         try:
             root = os.open(random.choice(self.folders), os.O_DIRECTORY)
         except OSError:
@@ -76,40 +76,24 @@ class Worker:
         if data != body_of(len(data)):
             call |= {"status": "wrong", "reason": "wrong bytes"}
 
-    def fill(self, root: int, name: str, size: int, before_close: Callable[[], None]) -> None:
-        """Its header comes last, as a muxer's does."""
-        file = os.open(name, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, dir_fd=root)
-        try:
-            body = body_of(size)
-            for piece, offset in (bytes(8) + body[8:], 0), (body[:8], 0):
-                if os.pwrite(file, piece[:size], offset) < len(piece[:size]):
-                    raise OSError("a short write")
-            before_close()
-        finally:
-            os.close(file)
-
-    def write(self, root: int, call: Call) -> None:
-        self.fill(root, call["name"], call["size"], lambda: call.update(closed=time.monotonic_ns()))
-
-    def rename(self, root: int, call: Call) -> None:
-        self.fill(root, draft := f"draft-{self.serial}", call["size"], lambda: None)
-        call["closed"] = time.monotonic_ns()
-        os.rename(draft, call["name"], src_dir_fd=root, dst_dir_fd=root)
-
-    def die(self, root: int, call: Call) -> None:
-        if not (child := os.fork()):
-            try:
-                self.fill(
-                    root, call["name"], call["size"], lambda: signal.raise_signal(signal.SIGKILL)
-                )
-            finally:
-                os._exit(1)
-        os.waitpid(child, 0)
-        call["status"] = "aborted"
-
-    def job(self, _: int, call: Call) -> None:
+    def job(self, call: Call, script: str) -> None:
+        """The script has the body in $1, and is to write it to $2."""
         source, folder = (self.scene.folder / f"{it}-{self.number}" for it in ("source", "job"))
         source.write_bytes(body_of(call["size"]))
         call["closed"] = time.monotonic_ns()
-        copy: Words = ["cp", source, folder / call["name"]]
-        self.scene.run("run", "kh://video", folder, "--", *copy)
+        job: Words = ["sh", "-ec", script, "job", source, folder / call["name"]]
+        command: Words = [self.scene.keelhaul, "run", "kh://video", folder, "--", *job]
+        subprocess.run(command, env=self.scene.env, stderr=subprocess.DEVNULL, check=True)
+
+    def write(self, _: int, call: Call) -> None:
+        """Its header comes last, as a muxer's does."""
+        body = '{ head -c 8 /dev/zero; tail -c +9 "$1"; } | head -c $(wc -c < "$1") > "$2"'
+        self.job(call, f'{body}; dd if="$1" of="$2" bs=8 count=1 conv=notrunc')
+
+    def rename(self, _: int, call: Call) -> None:
+        self.job(call, 'cp "$1" "$2.tmp"; mv "$2.tmp" "$2"')
+
+    def die(self, _: int, call: Call) -> None:
+        with suppress(subprocess.CalledProcessError):
+            self.job(call, """sh -c 'cat "$0"; kill -KILL $$' "$1" > "$2" || true""")
+        call["status"] = "aborted"

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use bytes::Bytes;
 use keelhaul_client::{
-    CompleteOptions, Condition, ErrorKind, Metadata, PartInfo, PutOptions, Written,
+    Client, CompleteOptions, Condition, ErrorKind, Metadata, PartInfo, PutOptions, Written,
 };
 use keelhaul_model::limits::{MAX_OBJECT_BYTES, SMALL_BYTES};
 use parking_lot::Mutex;
@@ -17,7 +17,8 @@ use crate::spool::Span;
 use crate::{Error, Result, Spool};
 
 const CLOSED: Error =
-    Error::Refused(Errno::BADF, "a file cannot be written once it is being saved");
+    Error::Damaged(Errno::BADF, "a file cannot be written once it is being saved");
+const TOO_LARGE: Error = Error::Damaged(Errno::FBIG, "it would be larger than an object can be");
 
 pub(crate) struct Draft {
     bucket: Arc<Bucket>,
@@ -30,25 +31,16 @@ pub(crate) struct Draft {
 struct State {
     /// What it will be saved as. It has none once it is removed.
     name: Option<String>,
-    condition: Option<Condition>,
     size: u64,
     modified: SystemTime,
     is_sealed: bool,
-    /// Why it must never be saved.
-    flaw: Option<Error>,
     parts: Option<Arc<Parts>>,
 }
 
 impl Draft {
-    pub(crate) fn new(
-        bucket: Arc<Bucket>,
-        spool: Arc<dyn Spool>,
-        name: String,
-        condition: Option<Condition>,
-    ) -> Self {
+    pub(crate) fn new(bucket: Arc<Bucket>, spool: Arc<dyn Spool>, name: String) -> Self {
         let (name, modified) = (Some(name), SystemTime::now());
-        let state =
-            State { name, condition, size: 0, modified, is_sealed: false, flaw: None, parts: None };
+        let state = State { name, size: 0, modified, is_sealed: false, parts: None };
         Self { bucket, changing: Mutex::default(), spool, state: Mutex::new(state) }
     }
 
@@ -88,41 +80,24 @@ impl Draft {
         let mut state = self.state.lock();
         state.parts.iter().for_each(|parts| parts.touch(size.min(state.size)..MAX_OBJECT_BYTES));
         state.size = size;
-        if size == 0 {
-            // Whatever was missing from it is gone too.
-            state.flaw = None;
-        }
         Ok(())
     }
 
-    /// Many programs ignore a write that fails, so the file is spoiled by it.
     fn change(&self, end: u64, apply: impl FnOnce() -> std::io::Result<()>) -> Result<()> {
         if self.state.lock().is_sealed {
             return Err(CLOSED);
         }
-        let applied = match end {
-            ..=MAX_OBJECT_BYTES => apply().map_err(Error::of_spool),
-            _ => Err(Errno::FBIG.into()),
-        };
+        if end > MAX_OBJECT_BYTES {
+            return Err(TOO_LARGE);
+        }
         self.state.lock().modified = SystemTime::now();
-        applied.inspect_err(|error| self.spoil(error.clone()))
-    }
-
-    /// Sees to it that it is never saved.
-    pub(crate) fn spoil(&self, flaw: Error) {
-        let mut state = self.state.lock();
-        state.flaw.get_or_insert(flaw);
-        state.abandon();
-    }
-
-    pub(crate) fn check(&self) -> Result<()> {
-        self.state.lock().flaw.clone().map_or(Ok(()), Err)
+        apply().map_err(Error::of_spool)
     }
 
     /// An upload is for one name, so what was sent must go again.
-    pub(crate) fn rename(&self, name: Option<String>, condition: Option<Condition>) {
+    pub(crate) fn rename(&self, name: Option<String>) {
         let mut state = self.state.lock();
-        (state.name, state.condition) = (name, condition);
+        state.name = name;
         state.abandon();
         let full = index_at(state.size);
         self.send_ahead(&mut state, 1..full);
@@ -146,16 +121,15 @@ impl Draft {
     }
 
     fn parts(&self, state: &mut State) -> Option<Arc<Parts>> {
-        let name = state.name.as_ref().filter(|_| state.flaw.is_none())?;
+        let name = state.name.as_ref()?;
         let begin = || Parts::new(self.bucket.clone(), name.clone(), self.spool.clone());
         Some(state.parts.get_or_insert_with(begin).clone())
     }
 
-    /// Refuses all further changes, and fails if it must not be saved.
-    pub(crate) fn seal(&self) -> Result<()> {
+    /// Refuses all further changes.
+    pub(crate) fn seal(&self) {
         let _changing = self.changing.lock();
         self.state.lock().is_sealed = true;
-        self.check()
     }
 
     /// Sends what the cluster lacks of a sealed draft. Gives nothing if it is better saved by a put.
@@ -175,23 +149,31 @@ impl Draft {
     }
 
     /// Makes a sealed draft the object `name`, in one commit.
-    pub(crate) async fn save(&self, name: &str) -> Result<Written> {
-        let saved = self.again_if_lost(|| self.save_once(name)).await;
+    pub(crate) async fn save(
+        &self,
+        client: &Client,
+        name: &str,
+        condition: Option<Condition>,
+    ) -> Result<Written> {
+        let saved = self.again_if_lost(|| self.save_once(client, name, condition)).await;
         self.state.lock().abandon();
         saved
     }
 
-    async fn save_once(&self, name: &str) -> Result<Written> {
-        let Bucket { client, name: bucket, content_type, .. } = &*self.bucket;
+    async fn save_once(
+        &self,
+        client: &Client,
+        name: &str,
+        condition: Option<Condition>,
+    ) -> Result<Written> {
+        let Bucket { name: bucket, content_type, .. } = &*self.bucket;
         let content_type = content_type(name).unwrap_or_default().to_owned();
         let metadata = Metadata { content_type, ..Metadata::default() };
-        let condition = self.state.lock().condition;
         if let Some((parts, sent)) = self.send_once().await? {
             let metadata = Some(metadata);
             let options = CompleteOptions { condition, metadata, ..CompleteOptions::default() };
-            return parts.complete(&sent, options).await;
+            return parts.complete(client, &sent, options).await;
         }
-        self.check()?;
         let body = Span { spool: self.spool.clone(), range: 0..self.size() };
         let options = PutOptions { condition, metadata, ..PutOptions::default() };
         Ok(client.put(bucket, name, body, options).await?)

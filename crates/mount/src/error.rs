@@ -18,19 +18,26 @@ pub enum Error {
     /// It cannot be done safely here.
     #[error("{1}")]
     Refused(Errno, &'static str),
+    /// A file has lost bytes, or may have.
+    #[error("{1}")]
+    Damaged(Errno, &'static str),
     /// The cluster refused it, or could not be reached.
     #[error(transparent)]
     Cluster(#[from] keelhaul_client::Error),
     /// The local copy of a file that is being written has failed.
     #[error("the spool failed: {0}")]
     Spool(Arc<io::Error>),
+    /// The process that has made the call cannot be judged.
+    #[error("cannot read about its process in /proc: {0}")]
+    Proc(Arc<io::Error>),
 }
 
 impl Error {
     /// What the program is told.
     pub fn errno(&self) -> Errno {
         match self {
-            Self::Plain(errno) | Self::Refused(errno, _) => *errno,
+            Self::Plain(errno) | Self::Refused(errno, _) | Self::Damaged(errno, _) => *errno,
+            Self::Proc(_) => Errno::IO,
             Self::Spool(error) => Errno::from_io_error(error).unwrap_or(Errno::IO),
             Self::Cluster(error) => match error.kind() {
                 ErrorKind::Unauthenticated | ErrorKind::Forbidden => Errno::ACCESS,
@@ -50,5 +57,9 @@ impl Error {
 
     pub(crate) fn of_spool(error: io::Error) -> Self {
         Self::Spool(Arc::new(error))
+    }
+
+    pub(crate) fn of_proc(error: io::Error) -> Self {
+        Self::Proc(Arc::new(error))
     }
 }

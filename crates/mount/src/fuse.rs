@@ -3,20 +3,20 @@
 use std::ffi::OsStr;
 use std::io::{self, IoSlice};
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use fuser::{
-    Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation, INodeNo, InitFlags,
-    KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyLock, ReplyOpen,
-    ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
+    AccessFlags, Errno, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
+    INodeNo, InitFlags, KernelConfig, LockOwner, LockType, Mode, OpenAccMode, OpenFlags, Owner,
+    RenameFlags, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry,
+    ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, Request, SecurityContext, SetAttr, WriteFlags,
 };
 use keelhaul_mux::task;
 use rustix::fs::OFlags;
 use rustix::process::{getegid, geteuid};
 
-use crate::{Access, Attributes, Error, Inode, Kind, Result, Volume};
+use crate::{Access, Attributes, Claim, Error, Inode, Kind, Result, Volume};
 
 /// What programs are told to read and write at a time, and the most that the kernel passes on.
 const BLOCK_BYTES: u32 = 1 << 20;
@@ -34,11 +34,13 @@ const LONG: Duration = Duration::from_secs(3600);
 pub(crate) struct Binding {
     volume: Arc<Volume>,
     runtime: tokio::runtime::Handle,
+    /// Is told when the volume has too many inodes.
+    crowded: mpsc::SyncSender<()>,
 }
 
 impl Binding {
-    pub(crate) fn new(volume: Arc<Volume>) -> Self {
-        Self { volume, runtime: tokio::runtime::Handle::current() }
+    pub(crate) fn new(volume: Arc<Volume>, crowded: mpsc::SyncSender<()>) -> Self {
+        Self { volume, runtime: tokio::runtime::Handle::current(), crowded }
     }
 
     /// Runs a call on this thread until it has to wait, and sends its requests from here too. The thread
@@ -50,17 +52,24 @@ impl Binding {
 
     /// Runs a call on an inode that needs nothing from the cluster.
     fn call<T>(&self, inode: INodeNo, call: impl FnOnce(&Volume) -> Result<T>) -> Result<T, Errno> {
+        self.call_in(inode, OsStr::new(""), |volume, _| call(volume))
+    }
+
+    /// The same on a name in a folder.
+    fn call_in<T>(
+        &self,
+        folder: INodeNo,
+        name: &OsStr,
+        call: impl FnOnce(&Volume, &str) -> Result<T>,
+    ) -> Result<T, Errno> {
         let _context = self.runtime.enter();
-        call(&self.volume).map_err(|error| report(&self.volume, (inode.0, ""), &error))
+        let outcome = text(name).and_then(|name| call(&self.volume, name));
+        outcome.map_err(|error| report(&self.volume, (folder.0, &name.to_string_lossy()), &error))
     }
 }
 
-/// A number says little, so the reason is logged too.
-fn report(volume: &Volume, (inode, name): (Inode, &str), error: &Error) -> Errno {
-    if !matches!(error, Error::Plain(_)) {
-        tracing::warn!("{}: {error}", volume.url(inode, name).escape_debug());
-    }
-    Errno::from_i32(error.errno().raw_os_error())
+fn report(volume: &Volume, subject: (Inode, &str), error: &Error) -> Errno {
+    Errno::from_i32(volume.report(subject, error).raw_os_error())
 }
 
 fn text(name: &OsStr) -> Result<&str> {
@@ -140,16 +149,16 @@ impl Filesystem for Binding {
             | InitFlags::FUSE_FLOCK_LOCKS;
         let lacks = |it| io::Error::other(format!("the kernel's FUSE lacks {it:?}"));
         config.add_capabilities(needed).map_err(lacks)?;
-        // A shared mapping can be written after the last close, so only a job may have one.
-        if self.volume.is_for_job() {
-            _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
-        }
+        _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
         _ = config.set_max_write(BLOCK_BYTES);
         _ = config.set_max_background(MOST_BACKGROUND);
         Ok(())
     }
 
     fn lookup(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if self.volume.is_crowded() {
+            _ = self.crowded.try_send(());
+        }
         let (thread, name) = (request.pid(), name.to_owned());
         self.serve(|volume| async move {
             let found = async { volume.look_up(thread, folder.0, text(&name)?).await }.await;
@@ -177,6 +186,7 @@ impl Filesystem for Binding {
         reply: ReplyAttr,
     ) {
         let change = |volume: &Volume| {
+            volume.job()?;
             changes.size.map_or(Ok(()), |size| {
                 volume.resize(request.pid(), inode.0, handle.map(|it| it.0), size)
             })?;
@@ -220,7 +230,7 @@ impl Filesystem for Binding {
 
     fn mkdir(
         &self,
-        _: &Request,
+        request: &Request,
         folder: INodeNo,
         name: &OsStr,
         _: Mode,
@@ -229,15 +239,15 @@ impl Filesystem for Binding {
         _: &[SecurityContext<'_>],
         reply: ReplyEntry,
     ) {
-        answer_entry(reply, self.call(folder, |it| it.make_folder(folder.0, text(name)?)));
+        let make = |it: &Volume, name: &str| it.make_folder(request.pid(), folder.0, name);
+        answer_entry(reply, self.call_in(folder, name, make));
     }
 
     fn unlink(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
-        let (thread, name) = (request.pid(), name.to_string_lossy().into_owned());
-        self.serve(|volume| async move {
-            let removed = volume.remove(thread, folder.0, &name).await;
-            answer(reply, removed.map_err(|error| report(&volume, (folder.0, &name), &error)));
-        });
+        answer(
+            reply,
+            self.call_in(folder, name, |it, name| it.remove(request.pid(), folder.0, name)),
+        );
     }
 
     fn rmdir(&self, request: &Request, folder: INodeNo, name: &OsStr, reply: ReplyEmpty) {
@@ -248,7 +258,6 @@ impl Filesystem for Binding {
         });
     }
 
-    /// Both names have been looked up, and so are UTF-8.
     fn rename(
         &self,
         request: &Request,
@@ -263,13 +272,20 @@ impl Filesystem for Binding {
         if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
             return reply.error(Errno::EINVAL);
         }
-        let (thread, may_replace) = (request.pid(), flags.is_empty());
-        let [name, new_name] = [name, new_name].map(|it| it.to_string_lossy().into_owned());
-        self.serve(|volume| async move {
-            let (from, to) = ((folder.0, &*name), (new_folder.0, &*new_name));
-            let renamed = volume.rename(thread, from, to, may_replace).await;
-            answer(reply, renamed.map_err(|error| report(&volume, from, &error)));
-        });
+        let rename = |volume: &Volume, name: &str| {
+            let to = (new_folder.0, text(new_name)?);
+            volume.rename(request.pid(), (folder.0, name), to, flags.is_empty())
+        };
+        answer(reply, self.call_in(folder, name, rename));
+    }
+
+    /// After `ENOSYS` the kernel asks no more, and says yes.
+    fn access(&self, _: &Request, _: INodeNo, mask: AccessFlags, reply: ReplyEmpty) {
+        match self.volume.job() {
+            Ok(_) => reply.error(Errno::ENOSYS),
+            Err(_) if mask.contains(AccessFlags::W_OK) => reply.error(Errno::EROFS),
+            Err(_) => reply.ok(),
+        }
     }
 
     fn open(&self, request: &Request, inode: INodeNo, flags: OpenFlags, _: bool, reply: ReplyOpen) {
@@ -299,10 +315,13 @@ impl Filesystem for Binding {
         reply: ReplyCreate,
     ) {
         // Only a writer that would have emptied an existing file may replace one that appears meanwhile.
-        let is_exclusive =
-            has(flags, OFlags::EXCL) || has(flags, OFlags::APPEND) && !has(flags, OFlags::TRUNC);
+        let claim = match (has(flags, OFlags::EXCL), has(flags, OFlags::TRUNC)) {
+            (true, _) => Claim::Exclusive,
+            (false, true) => Claim::Replace,
+            (false, false) => Claim::Yield,
+        };
         match self
-            .call(folder, |it| it.create(request.pid(), (folder.0, text(name)?), is_exclusive))
+            .call_in(folder, name, |it, name| it.create(request.pid(), (folder.0, name), claim))
         {
             Ok((it, handle)) => {
                 let (handle, flags) = (FileHandle(handle), open_flags(it.kind));
@@ -359,11 +378,7 @@ impl Filesystem for Binding {
         _: LockOwner,
         reply: ReplyEmpty,
     ) {
-        let thread = request.pid();
-        self.serve(|volume| async move {
-            let flushed = volume.flush(thread, handle.0).await;
-            answer(reply, flushed.map_err(|error| report(&volume, (inode.0, ""), &error)));
-        });
+        answer(reply, self.call(inode, |it| it.flush(request.pid(), handle.0)));
     }
 
     fn release(
@@ -426,9 +441,9 @@ impl Filesystem for Binding {
         reply.ok();
     }
 
-    fn statfs(&self, _: &Request, inode: INodeNo, reply: ReplyStatfs) {
+    fn statfs(&self, _: &Request, _: INodeNo, reply: ReplyStatfs) {
         const UNIT: u32 = 4096;
-        let blocks = self.call(inode, Volume::room).unwrap_or(0) / u64::from(UNIT);
+        let blocks = self.volume.room() / u64::from(UNIT);
         reply.statfs(blocks, blocks, blocks, 0, 0, UNIT, 255, UNIT);
     }
 

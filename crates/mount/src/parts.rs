@@ -114,10 +114,12 @@ impl Parts {
     /// Makes the object.
     pub(crate) async fn complete(
         self: &Arc<Self>,
+        client: &Client,
         parts: &[PartInfo],
         options: CompleteOptions,
     ) -> Result<Written> {
-        let written = self.upload().await?.complete(parts, options).await?;
+        let upload = client.multipart(&self.bucket.name, &self.name, self.upload().await?.id());
+        let written = upload.complete(parts, options).await?;
         self.is_complete.store(true, SeqCst);
         Ok(written)
     }

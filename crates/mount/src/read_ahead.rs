@@ -40,6 +40,13 @@ pub(crate) struct Version {
     pub(crate) info: ObjectInfo,
 }
 
+impl Version {
+    pub(crate) fn is_same(&self, other: &Self) -> bool {
+        let identity = |it: &Self| (it.info.version, it.info.size, it.info.checksum);
+        self.name == other.name && identity(self) == identity(other)
+    }
+}
+
 pub(crate) struct ReadAhead {
     bucket: Arc<Bucket>,
     limit: u64,
@@ -222,7 +229,7 @@ async fn fetch(
     let download = bucket.client.get(&bucket.name, name, options).await?;
     // A version's number can come round again after the catalog is restored.
     if (download.info().size, download.info().checksum) != (info.size, info.checksum) {
-        return Err(Error::Refused(Errno::STALE, "another object has taken its place"));
+        return Err(Error::Damaged(Errno::STALE, "another object has taken its place"));
     }
     Ok(download)
 }

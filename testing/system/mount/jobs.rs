@@ -72,6 +72,15 @@ fn p2_a_a_job_that_fails_or_is_stopped_changes_nothing() {
     });
 }
 
+/// The first names in the bucket's feed.
+fn order(scene: &Scene, count: usize) -> Vec<String> {
+    let mut watch = scene.cluster.command();
+    let mut watch =
+        watch.args(["watch", "kh://video", "--from", "start"]).stdout(Stdio::piped()).job();
+    let lines = BufReader::new(watch.stdout.take().unwrap()).lines().take(count);
+    lines.map(|it| it.unwrap().rsplit(' ').next().unwrap().to_owned()).collect()
+}
+
 #[test]
 fn files_are_saved_in_the_order_of_their_last_close_or_rename() {
     scene(|scene| {
@@ -81,42 +90,26 @@ fn files_are_saved_in_the_order_of_their_last_close_or_rename() {
             "rm old; exec 3> list; echo > tmp; head -c 9M /dev/zero > z; echo > y; echo > x
             echo again >> y; exec 3>&-; mv tmp renamed; head -c 9M /dev/zero > tmp; mv tmp large",
         );
-        let mut watch = scene.cluster.command();
-        let mut watch =
-            watch.args(["watch", "kh://video", "--from", "start"]).stdout(Stdio::piped()).job();
-        let lines = BufReader::new(watch.stdout.take().unwrap()).lines().take(8);
-        let order =
-            Vec::from_iter(lines.map(|it| it.unwrap().rsplit(' ').next().unwrap().to_owned()));
-        assert_eq!(order, ["old", "z", "x", "y", "list", "renamed", "large", "old"]);
+        assert_eq!(order(scene, 8), ["old", "z", "x", "y", "list", "renamed", "large", "old"]);
     });
 }
 
 #[test]
-fn a_save_that_fails_says_which_were_made_and_removes_nothing() {
+fn a_playlist_is_saved_after_what_it_plays_and_before_what_was_written_after_it() {
     scene(|scene| {
-        scene.put("old", "old");
-        let script = "set -C; rm old; echo > a; echo > b; echo > c; echo 1 | $K cp - kh://video/b";
-        let (code, said) = failed(&mut scene.job(script));
-        assert!(code == 4 && said.contains("saved kh://video/a\n"), "{said}");
-        assert!(
-            said.contains("1 of its 4 changes") && said.contains("video/b is unchanged"),
-            "{said}"
+        scene.cluster.run(&["bucket", "set", "kh://video", "--feed"]);
+        scene.run(
+            "mkdir stage stage/low dash; echo '#EXT-X-STREAM-INF:' > stage/all.m3u8
+            for it in stage/low/{a.m3u8,b.ts} dash/{a.mpd,done,b.m4s} other.ts; do echo > $it; done",
         );
-        assert_eq!(scene.names(), ["a", "b", "old"]);
-        assert_eq!(scene.text("b").unwrap(), "1\n");
-    });
-}
+        let hls = ["stage/low/b.ts", "stage/low/a.m3u8", "stage/all.m3u8"];
+        let dash = ["dash/b.m4s", "dash/a.mpd", "dash/done"];
+        assert_eq!(order(scene, 7), [&hls[..], &dash, &["other.ts"]].concat());
 
-#[test]
-fn p2_a_a_killed_writer_fails_its_job_unless_the_file_is_written_again() {
-    scene(|scene| {
-        scene.put("a", "old");
-        let killed = "sh -c 'echo half; kill -KILL $$' > a & wait";
-        let said = failed(&mut scene.job(&format!("echo > b; {killed}"))).1;
-        assert!(said.contains("was killed") && scene.names() == ["a"], "{said}");
-        assert_eq!(scene.text("a").unwrap(), "old");
-        scene.run(&format!("{killed}; sh -c 'echo whole; exit 1' > a || true"));
-        assert_eq!(scene.text("a").unwrap(), "whole\n");
+        // Each of these is copied before its name is written again.
+        scene.put("a.ts", "old");
+        scene.run("echo > a.m3u8; mv a.ts a.old; printf new > a.ts");
+        assert_eq!(["a.old", "a.ts"].map(|it| scene.text(it).unwrap()), ["old", "new"]);
     });
 }
 
@@ -130,14 +123,5 @@ fn saved_files_can_be_swapped_and_rotated() {
             ["a", "b", "c", "c.2"].map(|it| scene.text(it).unwrap()),
             ["b", "a", "new", "c"]
         );
-    });
-}
-
-#[test]
-fn a_file_that_is_still_open_after_the_job_saves_nothing() {
-    scene(|scene| {
-        let script = "echo > a; exec 3> b; while [ -e $D/a ]; do sleep 0.1; done >&- 2>&- &";
-        let said = failed(&mut scene.job(script)).1;
-        assert!(said.contains("still writing") && scene.names().is_empty(), "{said}");
     });
 }

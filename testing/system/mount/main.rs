@@ -5,7 +5,11 @@
 mod guides;
 mod jobs;
 mod names;
+mod outages;
+mod processes;
 mod reading;
 mod scene;
+mod spoiling;
 mod tools;
+mod uploads;
 mod writing;

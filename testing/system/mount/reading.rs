@@ -17,14 +17,25 @@ fn p4_d_an_open_file_keeps_its_version_whoever_replaces_it() {
         let first = File::open(&path).unwrap();
         scene.put("a", &bodies[1]);
         let second = File::open(&path).unwrap();
-        fs::write(&path, &bodies[2]).unwrap();
+        scene.put("a", &bodies[2]);
         let third = File::open(&path).unwrap();
-        fs::remove_file(&path).unwrap();
+        scene.cluster.run(&["rm", "kh://video/a"]);
         for (mut file, body) in [first, second, third].into_iter().zip(bodies) {
             let mut bytes = Vec::new();
             file.read_to_end(&mut bytes).unwrap();
             assert!(bytes == body && file.metadata().unwrap().len() == body.len() as u64);
         }
+    });
+}
+
+#[test]
+fn p4_d_an_open_file_keeps_its_version_though_its_own_job_replaces_it() {
+    scene(|scene| {
+        scene.put("a", "old");
+        assert_eq!(
+            scene.run("exec 3< a; printf new > a; exec 4< a; rm a; cat <&3; cat <&4"),
+            "oldnew"
+        );
     });
 }
 

@@ -1,6 +1,7 @@
 //! A cluster with a bucket, and mounts of it.
 
 use std::io::Write;
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output, Stdio};
 use std::{fs, io};
@@ -13,6 +14,13 @@ pub(crate) struct Scene {
     pub(crate) cluster: Cluster,
     /// Where mounts go. It does not exist beforehand.
     pub(crate) dir: PathBuf,
+}
+
+/// Whom a job runs as.
+#[derive(Clone, Copy)]
+pub(crate) enum User {
+    Root,
+    Nobody,
 }
 
 pub(crate) fn scene(test: impl FnOnce(&Scene) + Send) {
@@ -54,6 +62,28 @@ impl Scene {
     pub(crate) fn job(&self, script: &str) -> Command {
         let mut command = self.command("run");
         command.args(["--", "bash", "-ec", &format!("cd \"$D\"\n{script}")]);
+        command
+    }
+
+    /// Lets an ordinary user reach FUSE, the binary and the cluster, as a distribution would.
+    pub(crate) fn users(&self) -> [User; 2] {
+        let script = "mkdir dev; mount -t tmpfs none dev; mknod -m 666 dev/fuse c 10 229
+            mount --bind dev/fuse /dev/fuse; touch dev/keelhaul; mount --bind $0 dev/keelhaul
+            chmod 777 .; chmod a+r client.toml ca.pem";
+        let mut shell = Command::new("sh");
+        shell.args(["-ec", script]).arg(keelhaul_lab::keelhaul()).current_dir(self.cluster.dir());
+        succeeded(shell.output().unwrap());
+        [User::Root, User::Nobody]
+    }
+
+    pub(crate) fn job_of(&self, user: User, script: &str) -> Command {
+        let (job, dir) = (self.job(script), self.cluster.dir());
+        let mut command = Command::new(dir.join("dev/keelhaul"));
+        command.args(job.get_args()).envs(job.get_envs().filter_map(|it| Some((it.0, it.1?))));
+        command.env("TMPDIR", dir).current_dir(dir);
+        if let User::Nobody = user {
+            command.uid(65534).gid(65534);
+        }
         command
     }
 
@@ -120,6 +150,11 @@ impl Scene {
         })
     }
 
+    /// Makes this file in `$L`, for a script that waits for it.
+    pub(crate) fn give_sign(&self, name: &str) {
+        fs::write(self.cluster.dir().join(name), "").unwrap();
+    }
+
     /// Waits until a script has made this file in `$L`.
     pub(crate) fn await_sign(&self, name: &str) {
         wait_until(name, || self.cluster.dir().join(name).exists());
@@ -158,9 +193,4 @@ pub(crate) fn listed(folder: &Path) -> Vec<String> {
     let mut names = Vec::from_iter(fs::read_dir(folder).unwrap().map(name));
     names.sort();
     names
-}
-
-/// Dropping a file would hide the error.
-pub(crate) fn close(file: fs::File) -> io::Result<()> {
-    Ok(nix::unistd::close(file)?)
 }

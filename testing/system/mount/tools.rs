@@ -15,7 +15,7 @@ const COPIES: &str = "
     cp -rp $L/tree one; rsync -r $L/tree/ two; echo changed > two/a/small; rsync -rc $L/tree/ two
     tar -C $L -c tree | tar -x; cp -r one three; rm -r three/a/b";
 
-/// Runs `script` in a local folder, as a job, and in a mount.
+/// Runs `script` in a local folder and as a job, and reads the result through a mount too.
 fn compare(scene: &Scene, script: &str) {
     let script = |folder| format!("mkdir {folder}; cd {folder}\n{script}");
     let dir = scene.cluster.dir();
@@ -25,8 +25,7 @@ fn compare(scene: &Scene, script: &str) {
     );
     scene.run(&script("job"));
     let _mount = scene.mount(&[]);
-    scene.bash(&script("mount"));
-    scene.bash("$K cp -r kh://video/ $L/saved; for it in job mount $L/saved/{job,mount}; do diff -r $L/local $it >&2; done");
+    scene.bash("$K cp -r kh://video/ $L/saved; for it in job $L/saved/job; do diff -r $L/local $it >&2; done");
 }
 
 #[test]
@@ -70,6 +69,6 @@ fn files_can_be_mapped_but_only_a_job_writes_through_a_mapping() {
         );
         let _mount = scene.mount(&[]);
         assert_eq!(scene.bash(&read), "mapped\n");
-        assert!(crate::scene::failed(&mut scene.shell("sh", &write)).1.contains("No such device"));
+        assert!(crate::scene::failed(&mut scene.shell("sh", &write)).1.contains("Read-only"));
     });
 }

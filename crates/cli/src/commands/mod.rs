@@ -68,8 +68,10 @@ pub(crate) enum Command {
     Mirror(mirror::Args),
     /// Run a job with a bucket as a folder, and save its files only if it succeeds
     Run(mount::RunArgs),
-    /// Show a bucket as a folder, and save each file as it is closed
+    /// Show a bucket as a read-only folder
     Mount(mount::MountArgs),
+    #[command(hide = true)]
+    Warden(mount::WardenArgs),
     /// Write an object to standard output
     Cat(cat::Args),
     /// Describe an object
@@ -154,7 +156,8 @@ impl Command {
             Self::Mv(args) => runtime::block_on(Some(CLIENT_THREADS), mv::run(args)),
             Self::Sync(args) => runtime::block_on(Some(CLIENT_THREADS), sync::run(args)),
             Self::Mirror(args) => mirror::run(&args),
-            Self::Run(args) => runtime::block_on(Some(CLIENT_THREADS), mount::run(args)),
+            Self::Run(args) => mount::run(&args),
+            Self::Warden(args) => mount::warden(&args),
             Self::Mount(args) => runtime::block_on(Some(CLIENT_THREADS), mount::mount(args)),
             Self::Cat(args) => runtime::block_on(Some(1), cat::run(args)),
             Self::Stat(args) => runtime::block_on(Some(1), stat::run(args)),

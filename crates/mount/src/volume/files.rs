@@ -3,25 +3,20 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use keelhaul_client::Condition;
 use parking_lot::Mutex;
 use rustix::io::Errno;
 
-use super::inodes::Node;
+use super::inodes::{Blank, Node};
 use super::state::Open;
-use super::unsaved::Change;
-use super::writers::{Owner, Written};
+use super::unsaved::{Change, Claim, Pending, Written};
 use super::{Attributes, Kind, Volume};
 use crate::draft::Draft;
 use crate::read_ahead::Version;
 use crate::{Error, Handle, Inode, Result, Thread};
 
-const IN_PLACE: Error =
-    Error::Refused(Errno::PERM, "a saved file cannot be changed in place: write it anew");
-const UNSEEN: Error = Error::Refused(
-    Errno::PERM,
-    "its writer is in a PID namespace that the mount cannot see: use `keelhaul run` there",
-);
+const IN_PLACE: &str = "a saved file cannot be changed in place: write it anew";
+const TAKEN: Error =
+    Error::Damaged(Errno::STALE, "another process changed the name while this one was opening it");
 
 /// What a file is opened for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,93 +37,108 @@ impl Volume {
     /// A saved file's inode may have readers, so it is never written. The answer is then `ESTALE`, on
     /// which the kernel looks the name up once more, and that thread gets a new inode to open.
     pub fn open(&self, thread: Thread, inode: Inode, access: Access) -> Result<(Handle, Kind)> {
+        let can_write = access != Access::Read;
+        if can_write {
+            self.admit_writer(thread)?
+        } else {
+            self.admit_reader(thread)?
+        }
         let node = self.state.lock().inodes.get(inode)?.clone();
+        if !matches!(node, Node::Saved(_)) {
+            self.state.lock().inodes.end_offer(thread);
+        }
         let replaces = |it: &Version| access == Access::Replace || it.info.size == 0;
         let written = match node {
             Node::Folder(_) => return Err(Errno::ISDIR.into()),
-            Node::Closed(..) => return Err(Errno::STALE.into()),
-            Node::Saved(version) if access == Access::Read => {
-                let (client, bucket) = (&self.bucket.client, &self.bucket.name);
-                let _kept =
-                    Arc::new(client.keep_version(bucket, &version.name, version.info.version));
-                return Ok((
-                    self.state.lock().add_handle(Open::Saved { version, _kept }),
-                    Kind::Saved,
-                ));
+            Node::Saved(version) if !can_write => {
+                return Ok((self.open_saved(inode, version), Kind::Saved));
             }
             Node::Saved(version) => {
                 let state = &mut *self.state.lock();
                 let name = state.unsaved.name_of(inode, &version);
                 let is_offered = (replaces(&version) || access == Access::Write)
-                    && state.inodes.offer_blank(thread, name, &version);
-                return Err(if is_offered { Errno::STALE.into() } else { IN_PLACE });
+                    && state.inodes.offer_blank(thread, Blank { name, version });
+                let refusal = Error::Refused(Errno::PERM, IN_PLACE);
+                return Err(if is_offered { Errno::STALE.into() } else { refusal });
             }
-            Node::Blank(version) => {
-                let name = self.state.lock().inodes.end_offer(thread, inode);
-                let name = name.filter(|_| access != Access::Read).ok_or(Errno::STALE)?;
-                if !replaces(&version) {
-                    let open = Open::Blank { name, version, was_refused: false };
-                    return Ok((self.state.lock().add_handle(open), Kind::Draft));
-                }
-                self.begin(thread, inode, name, Some(version), false)?
+            Node::Blank(blank) if can_write && replaces(&blank.version) => {
+                self.begin(inode, &blank.name, Some(&blank.version), Claim::Yield)?
             }
-            Node::Draft(written) if access == Access::Replace => {
-                written.draft.resize(0)?;
-                written
+            Node::Blank(blank) if can_write => {
+                return Ok((self.state.lock().add_handle(Open::Blank(blank)), Kind::Draft));
             }
+            Node::Blank(_) | Node::Closed(..) => return Err(Errno::STALE.into()),
             Node::Draft(written) => written,
         };
-        let open = self.open_draft(thread, written, access != Access::Read);
+        if access == Access::Replace {
+            written.draft.resize(0)?;
+            self.state.lock().unsaved.note_replaced(&written);
+        }
+        let open = self.open_draft(written, can_write);
         Ok((self.state.lock().add_handle(open), Kind::Draft))
     }
 
-    /// Makes a file, opens it, and counts a reference to its inode. One that `is_exclusive` is saved only
-    /// if the name is still free then.
+    /// Makes a file under a name that was just found to be free, opens it, and counts a reference to
+    /// its inode.
     pub fn create(
         &self,
         thread: Thread,
         (folder, name): (Inode, &str),
-        is_exclusive: bool,
+        claim: Claim,
     ) -> Result<(Attributes, Handle)> {
+        self.admit_writer(thread)?;
         let name = self.path(folder, name)?;
         let inode = self.state.lock().inodes.unused();
-        let written = self.begin(thread, inode, name, None, is_exclusive)?;
+        let written = self.begin(inode, &name, None, claim)?;
         let node = Node::Draft(written.clone());
-        let open = self.open_draft(thread, written, true);
+        let open = self.open_draft(written, true);
         let state = &mut *self.state.lock();
         state.inodes.refer(inode, &node);
         Ok((self.describe(inode, &node), state.add_handle(open)))
     }
 
+    /// Makes `inode` the draft of a name that shows `found`, unless another opener has just done so.
     fn begin(
         &self,
-        thread: Thread,
         inode: Inode,
-        name: String,
-        replaces: Option<Arc<Version>>,
-        is_exclusive: bool,
+        name: &str,
+        found: Option<&Arc<Version>>,
+        claim: Claim,
     ) -> Result<Arc<Written>> {
-        let owner = self.owner(thread).ok_or(UNSEEN)?;
-        let spool = self.spools.create().map_err(Error::of_spool)?;
+        let spool = self.job()?.spools.create().map_err(Error::of_spool)?;
         let state = &mut *self.state.lock();
-        // A name that the job has removed is free, whatever the cluster has.
-        let is_exclusive = is_exclusive && state.unsaved.get(&name, Some(owner)).is_none();
-        let condition = is_exclusive.then_some(Condition::Absent);
-        let hides = replaces.is_some() || state.unsaved.get(&name, Some(owner)).is_some();
-        let draft = Draft::new(self.bucket.clone(), spool, name.clone(), condition);
-        let (saved, writers) = Default::default();
-        let (hides, handles) = (hides.into(), Mutex::default());
-        let written = Written { inode, owner, draft, replaces, hides, saved, handles, writers };
-        let written = Arc::new(written);
+        if let Ok(Node::Draft(written)) = state.inodes.get(inode) {
+            return Ok(written.clone());
+        }
+        let is_as_found = match found {
+            Some(version) => state.unsaved.shows(name, version),
+            None => matches!(state.unsaved.change(name), None | Some(Change::Remove)),
+        };
+        if !is_as_found {
+            return Err(TAKEN);
+        }
+        let seen = state.unsaved.get(name).map_or(found.map(|it| it.info.version), |it| it.seen);
+        let draft = Draft::new(self.bucket.clone(), spool, name.to_owned());
+        let written = Arc::new(Written { inode, draft, handles: Mutex::default() });
         state.inodes.replace(inode, Node::Draft(written.clone()));
-        state.unsaved.keep_folders(&name);
-        state.unsaved.set(&name, owner, Change::Write(written.clone()));
+        state.inodes.end_offers_of(name);
+        state.unsaved.keep_folders(name);
+        state.unsaved.set(name, Pending { change: Change::Write(written.clone()), seen, claim });
         Ok(written)
     }
 
-    fn open_draft(&self, thread: Thread, written: Arc<Written>, can_write: bool) -> Open {
+    fn open_saved(&self, inode: Inode, version: Arc<Version>) -> Handle {
+        let (client, bucket) = (&self.bucket.client, &self.bucket.name);
+        let _kept = Arc::new(client.keep_version(bucket, &version.name, version.info.version));
+        let state = &mut *self.state.lock();
+        if self.job.is_some() {
+            state.unsaved.note_read(&version);
+        }
+        state.add_handle(Open::Saved { inode, version, _kept })
+    }
+
+    fn open_draft(&self, written: Arc<Written>, can_write: bool) -> Open {
         if can_write {
-            written.note_writer(&*self.processes, thread);
             self.writing.send_modify(|count| *count += 1);
         }
         written.count_handle(can_write, 1);
@@ -148,16 +158,12 @@ impl Volume {
 
     /// Writes all of `bytes`. It waits only for the spool.
     pub fn write(&self, thread: Thread, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
-        let written = match self.state.lock().handles.get_mut(&handle) {
-            Some(Open::Draft { written, can_write: true }) => written.clone(),
-            Some(Open::Blank { was_refused, .. }) => {
-                *was_refused = true;
-                return Err(IN_PLACE);
-            }
-            _ => return Err(Errno::BADF.into()),
-        };
-        written.note_writer(&*self.processes, thread);
-        written.draft.write(offset, bytes)
+        self.note_write(thread)?;
+        match self.opened(handle)? {
+            Open::Draft { written, can_write: true } => written.draft.write(offset, bytes),
+            Open::Blank(_) => Err(Error::Damaged(Errno::PERM, IN_PLACE)),
+            _ => Err(Errno::BADF.into()),
+        }
     }
 
     /// Cuts a file short, or adds zeros to it.
@@ -168,58 +174,38 @@ impl Volume {
         handle: Option<Handle>,
         size: u64,
     ) -> Result<()> {
+        self.admit_writer(thread)?;
         let node = self.state.lock().inodes.get(inode)?.clone();
         match (&node, handle.and_then(|it| Some((it, self.opened(it).ok()?)))) {
-            (Node::Draft(written), _) => written.draft.resize(size),
-            (_, Some((handle, Open::Blank { name, version, was_refused: false }))) if size == 0 => {
-                let written = self.begin(thread, inode, name, Some(version), false)?;
-                let open = self.open_draft(thread, written, true);
+            (_, Some((handle, Open::Blank(blank)))) if size == 0 => {
+                let written =
+                    self.begin(inode, &blank.name, Some(&blank.version), Claim::Exclusive)?;
+                let open = self.open_draft(written.clone(), true);
                 self.state.lock().handles.insert(handle, open);
-                Ok(())
+                written.draft.resize(0)
             }
+            (Node::Draft(written), _) => written.draft.resize(size),
             _ if self.describe(inode, &node).size == size => Ok(()),
-            _ => Err(IN_PLACE),
+            _ => Err(Error::Refused(Errno::PERM, IN_PLACE)),
         }
     }
 
-    /// Fails if the file can no longer be saved. It saves nothing, since that would show half of a file.
+    /// Fails if the file can no longer be saved. It saves nothing.
     pub fn sync(&self, handle: Handle) -> Result<()> {
         match self.opened(handle)? {
-            Open::Draft { written, .. } => written.draft.check(),
-            Open::Blank { was_refused: true, .. } => Err(IN_PLACE),
+            Open::Draft { .. } | Open::Blank(_) => self.check(),
             _ => Ok(()),
         }
     }
 
-    /// `thread` has closed one of a handle's descriptors. If files are saved at their close, and none
-    /// is left that could write, this saves it.
-    pub async fn flush(&self, thread: Thread, handle: Handle) -> Result<()> {
-        let written = match self.opened(handle)? {
-            Open::Draft { written, can_write: true } => written,
-            Open::Blank { .. } => return self.sync(handle),
-            _ => return Ok(()),
-        };
-        written.note_close(&*self.processes, thread);
-        if self.is_for_job() {
-            let unsaved = &mut self.state.lock().unsaved;
-            if let Some(name) = unsaved.take_draft(&written) {
-                unsaved.set(&name, Owner::Job, Change::Write(written.clone()));
+    /// `thread` has closed one of a handle's descriptors, or the kernel has as that thread ends.
+    pub fn flush(&self, thread: Thread, handle: Handle) -> Result<()> {
+        match self.opened(handle)? {
+            Open::Draft { written, can_write: true } => {
+                self.state.lock().unsaved.give_last_turn(&written);
+                self.note_close(thread)
             }
-        } else if !written.is_held(&*self.processes, thread) {
-            written.note_last_close();
-            let save = written.saved.get_or_init(|| self.save(&written));
-            return self.bucket.errands.track_future(save).await.clone();
-        }
-        written.draft.check()
-    }
-
-    async fn save(&self, written: &Written) -> Result<()> {
-        let name = self.state.lock().unsaved.take_draft(written);
-        let Some(name) = name else { return Ok(()) };
-        written.draft.seal()?;
-        written.draft.save(&name).await?;
-        match &written.replaces {
-            Some(renamed) if renamed.name != name => self.remove_version(renamed).await,
+            Open::Blank(_) => self.note_close(thread),
             _ => Ok(()),
         }
     }
@@ -233,13 +219,8 @@ impl Volume {
         };
         let (handles, writing) = written.count_handle(can_write, -1);
         let draft = &written.draft;
-        if self.is_for_job() && can_write && writing == 0 {
-            written.note_last_close();
+        if can_write && writing == 0 && state.flaw.is_none() {
             draft.send_rest();
-        }
-        if handles == 0 && !self.is_for_job() {
-            state.unsaved.take_draft(&written);
-            draft.rename(None, None);
         }
         if handles == 0 && draft.name().is_none() {
             state.inodes.replace(written.inode, Node::Closed(draft.size(), draft.modified()));

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use rustix::io::Errno;
 use tokio::time::Instant;
 
-use super::writers::Written;
+use super::unsaved::Written;
 use crate::read_ahead::Version;
 use crate::{Inode, ROOT, Result, Thread};
 
@@ -19,6 +19,9 @@ const FOLDERS_LAST: Duration = Duration::from_secs(1);
 
 /// How long a blank waits for its thread to come back.
 const BLANKS_LAST: Duration = Duration::from_secs(60);
+
+/// About what an inode takes, apart from its name and its metadata.
+const INODE_BYTES: usize = 700;
 
 /// What an inode is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,30 +39,38 @@ pub(super) enum Node {
     /// Its prefix.
     Folder(Arc<str>),
     Saved(Arc<Version>),
-    /// Becomes a draft that replaces this version, when the thread that asked for that opens it.
-    Blank(Arc<Version>),
+    Blank(Arc<Blank>),
     Draft(Arc<Written>),
     /// The size and date of a draft whose spool is gone.
     Closed(u64, SystemTime),
+}
+
+/// Becomes a draft of this name, in place of this version, when it is opened to be written anew.
+pub(super) struct Blank {
+    pub(super) name: String,
+    pub(super) version: Arc<Version>,
 }
 
 pub(super) struct Inodes {
     entries: BTreeMap<Inode, Entry>,
     /// The inode of each folder and object that was found last, and when.
     by_name: BTreeMap<String, (Inode, Option<Instant>)>,
-    blanks: BTreeMap<Thread, Blank>,
+    offers: BTreeMap<Thread, Offer>,
     last: Inode,
+    /// About how many bytes have been added since the last search for idle ones.
+    pub(super) growth: usize,
 }
 
 struct Entry {
     node: Node,
     references: u64,
+    /// Whether it has been looked up since that search.
+    is_used: bool,
 }
 
-struct Blank {
+struct Offer {
     inode: Inode,
-    name: String,
-    version: Arc<Version>,
+    blank: Arc<Blank>,
     made_at: Instant,
 }
 
@@ -67,27 +78,34 @@ impl Node {
     pub(super) fn name(&self) -> Option<String> {
         match self {
             Self::Folder(prefix) => Some(prefix.to_string()),
-            Self::Saved(version) | Self::Blank(version) => Some(version.name.clone()),
+            Self::Saved(version) => Some(version.name.clone()),
+            Self::Blank(blank) => Some(blank.name.clone()),
             Self::Draft(written) => written.draft.name(),
             Self::Closed(..) => None,
         }
     }
 
     fn is_same(&self, other: &Self) -> bool {
-        let identity = |it: &Version| (it.info.version, it.info.size, it.info.checksum);
         match (self, other) {
             (Self::Folder(_), Self::Folder(_)) => true,
-            (Self::Saved(a), Self::Saved(b)) => identity(a) == identity(b),
+            (Self::Saved(a), Self::Saved(b)) => a.is_same(b),
             _ => false,
         }
+    }
+
+    fn bytes(&self) -> usize {
+        let metadata = if let Self::Saved(it) = self { it.info.metadata.as_ref() } else { None };
+        let attributes = metadata.into_iter().flat_map(|it| it.attributes.iter());
+        let attributes: usize = attributes.map(|(name, value)| name.len() + value.len()).sum();
+        INODE_BYTES + 2 * self.name().map_or(0, |it| it.len()) + attributes
     }
 }
 
 impl Inodes {
     pub(super) fn new(prefix: &str) -> Self {
-        let root = Entry { node: Node::Folder(prefix.into()), references: u64::MAX };
-        let (by_name, blanks) = Default::default();
-        Self { entries: [(ROOT, root)].into(), by_name, blanks, last: ROOT }
+        let root = Entry { node: Node::Folder(prefix.into()), references: u64::MAX, is_used: true };
+        let (by_name, offers) = Default::default();
+        Self { entries: [(ROOT, root)].into(), by_name, offers, last: ROOT, growth: 0 }
     }
 
     pub(super) fn get(&self, inode: Inode) -> Result<&Node> {
@@ -108,8 +126,12 @@ impl Inodes {
 
     /// Counts a reference to an inode, which the kernel may have forgotten.
     pub(super) fn refer(&mut self, inode: Inode, node: &Node) {
-        let new = || Entry { node: node.clone(), references: 0 };
-        self.entries.entry(inode).or_insert_with(new).references += 1;
+        let new = || {
+            self.growth += node.bytes();
+            Entry { node: node.clone(), references: 0, is_used: true }
+        };
+        let entry = self.entries.entry(inode).or_insert_with(new);
+        (entry.references, entry.is_used) = (entry.references + 1, true);
     }
 
     pub(super) fn replace(&mut self, inode: Inode, node: Node) {
@@ -126,6 +148,30 @@ impl Inodes {
         self.by_name.insert(name, (inode, is_fresh.then(Instant::now).or(seen_at)));
         self.refer(inode, node);
         inode
+    }
+
+    /// The object that the last lookup of `name` found.
+    pub(super) fn found(&self, name: &str) -> Option<&Arc<Version>> {
+        match self.get(self.by_name.get(name)?.0) {
+            Ok(Node::Saved(version)) => Some(version),
+            _ => None,
+        }
+    }
+
+    /// The folder that a saved file was looked up in, and its name there.
+    pub(super) fn place_of_file(&self, inode: Inode) -> Option<(Inode, String)> {
+        let Ok(Node::Saved(version)) = self.get(inode) else { return None };
+        let (prefix, name) = version.name.split_at(version.name.rfind('/').map_or(0, |it| it + 1));
+        let is_on_top = self.folder(ROOT).is_ok_and(|it| **it == *prefix);
+        Some((if is_on_top { ROOT } else { self.by_name.get(prefix)?.0 }, name.to_owned()))
+    }
+
+    /// Those that have not been looked up since the last call. The newest are first, and so a folder's
+    /// files are before it.
+    pub(super) fn idle(&mut self) -> Vec<Inode> {
+        self.growth = 0;
+        let all = self.entries.range_mut(ROOT + 1..).rev();
+        all.filter_map(|(inode, it)| (!std::mem::take(&mut it.is_used)).then_some(*inode)).collect()
     }
 
     pub(super) fn was_just_seen(&self, prefix: &str) -> bool {
@@ -147,34 +193,34 @@ impl Inodes {
         }
     }
 
-    /// Has `thread` find a blank when it next looks up `name`, which shows `version`. Fails if it was offered one
-    /// already, and so has come to the version by another way than its name.
-    pub(super) fn offer_blank(
-        &mut self,
-        thread: Thread,
-        name: String,
-        version: &Arc<Version>,
-    ) -> bool {
-        self.blanks.retain(|_, it| it.made_at.elapsed() < BLANKS_LAST);
-        if self.blanks.remove(&thread).is_some_and(|it| Arc::ptr_eq(&it.version, version)) {
+    /// Has `thread` find a blank when it next looks up its name. Fails if it was offered one already, and so
+    /// has come to the version by another way than its name.
+    ///
+    /// All who open a name at one time get the same inode, or they would not see each other's writes.
+    pub(super) fn offer_blank(&mut self, thread: Thread, blank: Blank) -> bool {
+        self.offers.retain(|_, it| it.made_at.elapsed() < BLANKS_LAST);
+        let is_alike =
+            |it: &Offer| it.blank.name == blank.name && it.blank.version.is_same(&blank.version);
+        if self.offers.remove(&thread).is_some_and(|it| is_alike(&it)) {
             return false;
         }
-        let blank =
-            Blank { inode: self.unused(), name, version: version.clone(), made_at: Instant::now() };
-        self.blanks.insert(thread, blank);
+        let shared = self.offers.values().find(|it| is_alike(it)).map(|it| it.inode);
+        let inode = shared.unwrap_or_else(|| self.unused());
+        self.offers
+            .insert(thread, Offer { inode, blank: Arc::new(blank), made_at: Instant::now() });
         true
     }
 
-    pub(super) fn blank_for(&mut self, thread: Thread, name: &str) -> Option<(Inode, Node)> {
-        let is_offered = |it: &&Blank| it.name == name && it.made_at.elapsed() < BLANKS_LAST;
-        let blank = self.blanks.get(&thread).filter(is_offered)?;
-        let (inode, node) = (blank.inode, Node::Blank(blank.version.clone()));
-        self.refer(inode, &node);
-        Some((inode, node))
+    pub(super) fn blank_for(&self, thread: Thread, name: &str) -> Option<(Inode, Arc<Blank>)> {
+        let is_offered = |it: &&Offer| it.blank.name == name && it.made_at.elapsed() < BLANKS_LAST;
+        self.offers.get(&thread).filter(is_offered).map(|it| (it.inode, it.blank.clone()))
     }
 
-    /// Gives the blank's name, if it was offered to this thread.
-    pub(super) fn end_offer(&mut self, thread: Thread, inode: Inode) -> Option<String> {
-        self.blanks.remove(&thread).filter(|it| it.inode == inode).map(|it| it.name)
+    pub(super) fn end_offer(&mut self, thread: Thread) {
+        self.offers.remove(&thread);
+    }
+
+    pub(super) fn end_offers_of(&mut self, name: &str) {
+        self.offers.retain(|_, it| it.blank.name != name);
     }
 }

@@ -6,7 +6,6 @@ use keelhaul_client::{Entry, ListOptions};
 
 use super::inodes::Kind;
 use super::unsaved::{Change, Unsaved};
-use super::writers::Owner;
 use crate::Result;
 use crate::parts::Bucket;
 
@@ -17,7 +16,6 @@ const MOST_ENTRIES: usize = 256;
 
 pub(super) struct Listing {
     prefix: String,
-    owner: Option<Owner>,
     /// What has been fetched, from the entry numbered `first` on.
     entries: VecDeque<(String, Kind)>,
     first: u64,
@@ -28,24 +26,23 @@ pub(super) struct Listing {
     hidden: BTreeSet<String>,
     /// The objects that may yet hide a folder of the same name. Each begins with the one before.
     stems: Vec<String>,
-    /// Whether the prefix itself is an object's name.
-    pub(super) has_marker: bool,
+    /// The version of the empty object by which S3's tools keep a folder. Its name is the prefix.
+    pub(super) marker: Option<u64>,
     has_unfit_names: bool,
 }
 
 impl Listing {
-    pub(super) fn new(prefix: &str, owner: Option<Owner>) -> Self {
+    pub(super) fn new(prefix: &str) -> Self {
         let (prefix, delimiter) = (prefix.to_owned(), "/".to_owned());
         Self {
             next: Some(ListOptions { prefix: prefix.clone(), delimiter, ..ListOptions::default() }),
             prefix,
-            owner,
             entries: DOTS.map(|it| (it.to_owned(), Kind::Folder)).into(),
             first: 0,
             has_begun: false,
             hidden: BTreeSet::new(),
             stems: Vec::new(),
-            has_marker: false,
+            marker: None,
             has_unfit_names: false,
         }
     }
@@ -53,7 +50,7 @@ impl Listing {
     /// Call this before each read, from the entry numbered `from`.
     pub(super) fn prepare(&mut self, unsaved: &Unsaved, from: u64) {
         if from < self.first || from == 0 {
-            *self = Self::new(&self.prefix, self.owner);
+            *self = Self::new(&self.prefix);
         }
         if !std::mem::replace(&mut self.has_begun, true) {
             self.add_unsaved(unsaved);
@@ -91,8 +88,8 @@ impl Listing {
         for rest in unsaved.folders_under(&self.prefix).filter(|it| is_child(it)) {
             shown.insert(rest.trim_end_matches('/'), Kind::Folder);
         }
-        for (rest, owner, change) in unsaved.under(&self.prefix) {
-            if Some(owner) == self.owner && is_child(rest) {
+        for (rest, change) in unsaved.under(&self.prefix) {
+            if is_child(rest) {
                 match change {
                     Change::Remove => _ = self.hidden.insert(rest.to_owned()),
                     _ => _ = shown.insert(rest, Kind::Draft),
@@ -109,8 +106,8 @@ impl Listing {
         let rest = entry.name.strip_prefix(&self.prefix).unwrap_or_default();
         let folder = rest.strip_suffix('/');
         let name = folder.unwrap_or(rest);
-        if rest.is_empty() {
-            self.has_marker = true;
+        if let Some(marker) = entry.object.as_ref().filter(|it| rest.is_empty() && it.size == 0) {
+            self.marker = Some(marker.version);
         } else if name.is_empty() || DOTS.contains(&name) || name.contains('\0') {
             self.has_unfit_names = true;
             tracing::warn!(

@@ -5,10 +5,12 @@ mod inodes;
 mod job;
 mod listing;
 mod names;
+mod playlists;
 mod state;
 mod unsaved;
 mod writers;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -22,21 +24,22 @@ use tokio::sync::watch;
 pub use self::files::Access;
 pub use self::inodes::Kind;
 use self::inodes::Node;
-pub use self::job::Unfinished;
-use self::state::State;
-use self::unsaved::Change;
-use self::writers::Owner;
+pub use self::job::{Prepared, Unfinished, Unprepared};
+use self::state::{Open, State};
+pub use self::unsaved::Claim;
+pub use self::writers::Flaw;
 use crate::parts::Bucket;
 use crate::read_ahead::{ReadAhead, Version};
 use crate::{Inode, Processes, Result, Spools, Thread};
 
-/// When a volume's changes reach the cluster.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Saving {
-    /// A file is saved by its last close. Until then, only the process that writes it sees it.
-    AtClose,
-    /// Nothing changes in the cluster until [`Volume::commit`]. Every process sees what is to come.
-    AtCommit,
+/// The only writer of a volume. Nothing changes in the cluster until [`Prepared::commit`].
+pub struct Job {
+    /// Tells of its processes.
+    pub processes: Arc<dyn Processes>,
+    /// Where its files wait until they are saved.
+    pub spools: Box<dyn Spools>,
+    /// How long to wait for the cluster, if giving up would leave only some of its changes made.
+    pub patience: Duration,
 }
 
 /// What a [`Volume`] shows, and what it may use.
@@ -45,14 +48,12 @@ pub struct Options {
     pub bucket: String,
     /// What all its names begin with: nothing, or something that ends in a slash.
     pub prefix: String,
-    /// When changes are saved.
-    pub saving: Saving,
-    /// Tells of those who write.
-    pub processes: Arc<dyn Processes>,
+    /// With none, the volume is read-only, and anyone may read it.
+    pub job: Option<Job>,
     /// The most bytes to hold ahead of all readers together.
     pub read_ahead: u64,
-    /// Where files wait until they are saved.
-    pub spools: Box<dyn Spools>,
+    /// The most bytes to hold for names that are no longer used.
+    pub names: u64,
     /// Gives an object's content type from its name.
     pub content_type: fn(&str) -> Option<&'static str>,
 }
@@ -73,9 +74,8 @@ pub struct Attributes {
 /// A folder of a bucket, as a file system. Call it inside a tokio runtime.
 pub struct Volume {
     bucket: Arc<Bucket>,
-    saving: Saving,
-    processes: Arc<dyn Processes>,
-    spools: Box<dyn Spools>,
+    job: Option<Job>,
+    names: u64,
     read_ahead: ReadAhead,
     state: Mutex<State>,
     /// How many handles can write.
@@ -86,15 +86,13 @@ pub struct Volume {
 impl Volume {
     /// Fails unless the folder can be listed.
     pub async fn new(client: Client, options: Options) -> Result<Self> {
-        let Options { bucket, prefix, saving, processes, read_ahead, spools, content_type } =
-            options;
+        let Options { bucket, prefix, job, read_ahead, names, content_type } = options;
         let bucket = Arc::new(Bucket::new(client, bucket, content_type));
         let volume = Self {
             read_ahead: ReadAhead::new(bucket.clone(), read_ahead),
             bucket,
-            saving,
-            processes,
-            spools,
+            job,
+            names,
             state: Mutex::new(State::new(&prefix)),
             writing: watch::Sender::new(0),
             began: SystemTime::now(),
@@ -106,24 +104,26 @@ impl Volume {
     /// Finds what has this name now, and counts a reference to its inode.
     pub async fn look_up(&self, thread: Thread, folder: Inode, name: &str) -> Result<Attributes> {
         let name = self.path(folder, name)?;
-        let (owner, prefix) = (self.viewer(thread, &name), format!("{name}/"));
-        let (may_be_object, may_be_folder, expects_no_object) = {
+        let prefix = format!("{name}/");
+        let (may_be_object, may_be_folder, is_kept_folder, expects_no_object) = {
             let state = &mut *self.state.lock();
-            if let Some((inode, node)) = state.inodes.blank_for(thread, &name) {
-                return Ok(self.describe(inode, &node));
-            }
-            let change = state.unsaved.get(&name, owner);
-            if let Some((inode, node)) = change.and_then(Change::node) {
+            let blank = state.inodes.blank_for(thread, &name);
+            let blank = blank.filter(|(_, it)| state.unsaved.shows(&name, &it.version));
+            let blank = blank.map(|(inode, it)| (inode, Node::Blank(it)));
+            let (unsaved, change) = (&state.unsaved, state.unsaved.change(&name));
+            if let Some((inode, node)) = blank.or_else(|| change?.node()) {
                 state.inodes.refer(inode, &node);
                 return Ok(self.describe(inode, &node));
             }
-            if state.unsaved.has_folder(&prefix) || state.inodes.was_just_seen(&prefix) {
+            if state.inodes.was_just_seen(&prefix) || unsaved.has_files_under(&prefix) {
                 return Ok(self.publish(state, Node::Folder(prefix.into()), false));
             }
-            (change.is_none(), state.unsaved.get(&prefix, owner).is_none(), state.expects_no_object)
+            let may_be_folder = unsaved.get(&prefix).is_none();
+            (change.is_none(), may_be_folder, unsaved.has_folder(&prefix), state.expects_no_object)
         };
         let object = async { if may_be_object { self.head(&name).await } else { Ok(None) } };
-        let is_folder = async { Ok(may_be_folder && self.has_objects_under(&prefix).await?) };
+        let is_folder =
+            async { Ok(is_kept_folder || may_be_folder && self.has_objects_under(&prefix).await?) };
         // An object hides a folder of the same name.
         let (object, is_folder): (_, Result<bool>) = if expects_no_object {
             let (object, is_folder) = tokio::join!(object, is_folder);
@@ -135,6 +135,9 @@ impl Volume {
         };
         let state = &mut *self.state.lock();
         state.expects_no_object = object.is_none();
+        if object.is_none() {
+            state.inodes.withdraw(&name);
+        }
         let node = match object {
             Some(info) => Node::Saved(Arc::new(Version { name, info })),
             None if is_folder? => Node::Folder(prefix.as_str().into()),
@@ -148,14 +151,34 @@ impl Volume {
         self.state.lock().inodes.forget(inode, count);
     }
 
+    /// Whether it is time to have the kernel forget the [idle inodes](Self::idle_inodes).
+    pub(crate) fn is_crowded(&self) -> bool {
+        // Those of two such periods are held at once, and more come while they are being forgotten.
+        self.state.lock().inodes.growth as u64 > self.names / 3
+    }
+
+    /// The inodes that are not open, and have not been looked up since the last call.
+    pub(crate) fn idle_inodes(&self) -> Vec<Inode> {
+        let state = &mut *self.state.lock();
+        let open = BTreeSet::from_iter(state.handles.values().filter_map(|it| match it {
+            Open::Saved { inode, .. } => Some(*inode),
+            _ => None,
+        }));
+        state.inodes.idle().into_iter().filter(|it| !open.contains(it)).collect()
+    }
+
+    pub(crate) fn place_of_file(&self, inode: Inode) -> Option<(Inode, String)> {
+        self.state.lock().inodes.place_of_file(inode)
+    }
+
     /// Describes an inode.
     pub fn attributes(&self, inode: Inode) -> Result<Attributes> {
         Ok(self.describe(inode, self.state.lock().inodes.get(inode)?))
     }
 
     /// How many bytes can be written.
-    pub fn room(&self) -> Result<u64> {
-        self.spools.room().map_err(crate::Error::of_spool)
+    pub fn room(&self) -> u64 {
+        self.job.as_ref().and_then(|it| it.spools.room().ok()).unwrap_or(0)
     }
 
     /// The URL of an inode, or of a name in it, for a message.
@@ -164,36 +187,18 @@ impl Volume {
         format!("kh://{}/{}{name}", self.bucket.name, path.unwrap_or_default())
     }
 
-    /// Gives up all that is unsaved, and waits for the saves that have begun.
+    /// Gives up all that is unsaved, and frees what was sent of it.
     pub async fn close(&self) {
         let changes = self.state.lock().unsaved.take_all();
-        changes.iter().for_each(|(_, change)| change.discard());
+        changes.iter().for_each(|(_, pending)| pending.change.discard());
         self.bucket.errands.close();
         self.bucket.errands.wait().await;
-    }
-
-    pub(crate) fn is_for_job(&self) -> bool {
-        self.saving == Saving::AtCommit
     }
 
     /// The object's name that a name in a folder stands for.
     fn path(&self, folder: Inode, name: &str) -> Result<String> {
         let path = format!("{}{name}", self.state.lock().inodes.folder(folder)?);
         if path.len() > MAX_NAME_BYTES { Err(Errno::NAMETOOLONG.into()) } else { Ok(path) }
-    }
-
-    /// Whose unsaved changes `thread` sees.
-    fn owner(&self, thread: Thread) -> Option<Owner> {
-        match self.saving {
-            Saving::AtClose => self.processes.process_of(thread).map(Owner::Process),
-            Saving::AtCommit => Some(Owner::Job),
-        }
-    }
-
-    /// The same, but it asks only if some name that begins with `prefix` has a change.
-    fn viewer(&self, thread: Thread, prefix: &str) -> Option<Owner> {
-        let has_changes = self.state.lock().unsaved.has_any_under(prefix);
-        if has_changes { self.owner(thread) } else { None }
     }
 
     async fn head(&self, name: &str) -> Result<Option<ObjectInfo>> {
@@ -218,7 +223,7 @@ impl Volume {
         let (kind, size, modified) = match node {
             Node::Folder(_) => (Kind::Folder, 0, self.began),
             Node::Saved(it) => (Kind::Saved, it.info.size, date(it)),
-            Node::Blank(it) => (Kind::Draft, it.info.size, date(it)),
+            Node::Blank(it) => (Kind::Draft, it.version.info.size, date(&it.version)),
             Node::Draft(it) => (Kind::Draft, it.draft.size(), it.draft.modified()),
             Node::Closed(size, modified) => (Kind::Draft, *size, *modified),
         };

@@ -1,109 +1,117 @@
-//! A draft with those who write it, and which of their closes saves it.
+//! Who may use a job's folder, and what has spoiled the job.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::collections::BTreeSet;
 
-use parking_lot::Mutex;
 use rustix::io::Errno;
-use tokio::sync::OnceCell;
+use rustix::process::Signal;
 
-use crate::draft::Draft;
-use crate::read_ahead::Version;
-use crate::{Error, Fate, Inode, Moment, Processes, Result, Thread};
+use super::{Job, Volume};
+use crate::{Error, Fate, Inode, Result, Thread};
 
-const WRITER_FAILED: Error =
-    Error::Refused(Errno::IO, "not saved, because its writer failed or was killed");
+const READ_ONLY: Error = Error::Refused(
+    Errno::ROFS,
+    "a mount is read-only: write with `keelhaul run`, which saves a job's files if it succeeds",
+);
+const STRANGER: Error =
+    Error::Refused(Errno::ACCESS, "only the job's own processes may use its folder");
+const KILLED: Error =
+    Error::Damaged(Errno::IO, "a process was killed while it had the file open for writing");
+const HIDDEN: Error = Error::Damaged(
+    Errno::IO,
+    "a process ended with the file open for writing, and may have been killed: \
+     the kernel hides how one ends that has changed its user or has capabilities",
+);
 
-/// Beyond so many threads, each is asked about again.
-const MOST_THREADS: usize = 1024;
-
-/// Who sees a change.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Owner {
-    Job,
-    Process(u32),
+/// The first thing that went wrong with a job.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{}: {error}", url.escape_debug())]
+pub struct Flaw {
+    url: String,
+    error: Error,
 }
 
-pub(super) struct Written {
-    pub(super) inode: Inode,
-    pub(super) owner: Owner,
-    pub(super) draft: Draft,
-    /// The object that had its name when it was opened.
-    pub(super) replaces: Option<Arc<Version>>,
-    /// Whether the cluster may have an object of its present name.
-    pub(super) hides: AtomicBool,
-    /// How many it has, and how many of them can write.
-    pub(super) handles: Mutex<(isize, isize)>,
-    /// Every close that finds itself the last waits for the same save.
-    pub(super) saved: OnceCell<Result<()>>,
-    pub(super) writers: Mutex<Writers>,
-}
-
-#[derive(Default)]
-pub(super) struct Writers {
-    opened_at: Option<Moment>,
-    /// The process of each thread that has opened or written it.
-    threads: BTreeMap<Thread, Option<u32>>,
-    /// Those of them whose last close has not been heard of.
-    processes: BTreeSet<u32>,
-    has_holder_failed: bool,
-}
-
-impl Written {
-    /// Gives the new [`handles`](Self::handles).
-    pub(super) fn count_handle(&self, can_write: bool, more: isize) -> (isize, isize) {
-        let mut handles = self.handles.lock();
-        *handles = (handles.0 + more, handles.1 + if can_write { more } else { 0 });
-        *handles
-    }
-
-    pub(super) fn note_writer(&self, processes: &dyn Processes, thread: Thread) {
-        let writers = &mut *self.writers.lock();
-        writers.opened_at.get_or_insert_with(|| processes.now());
-        if writers.threads.len() >= MOST_THREADS {
-            writers.threads.clear();
-        }
-        let process = writers.threads.entry(thread).or_insert_with(|| processes.process_of(thread));
-        writers.processes.extend(*process);
-    }
-
-    /// Notes a close by `thread`. A job may well go on after a command that has failed, so only one that
-    /// is killed counts there.
-    pub(super) fn note_close(&self, processes: &dyn Processes, thread: Thread) {
-        let fate = processes.fate(thread);
-        if fate == Fate::Killed || fate == Fate::Failed && self.owner != Owner::Job {
-            let writers = &mut *self.writers.lock();
-            writers.has_holder_failed = true;
-            if processes.process_of(thread).is_none_or(|it| writers.processes.contains(&it)) {
-                self.draft.spoil(WRITER_FAILED);
+impl Volume {
+    /// Gives the number that a call on an inode, or on a name in it, is to fail with. Every error must
+    /// pass through here before its program hears of it.
+    ///
+    /// Programs take a failed read for the end of their input, and a failed lookup for a missing file,
+    /// and then exit with 0. So an error that a local disk would not give spoils the whole job.
+    pub fn report(&self, (inode, name): (Inode, &str), error: &Error) -> Errno {
+        if !matches!(error, Error::Plain(_)) {
+            let flaw = Flaw { url: self.url(inode, name), error: error.clone() };
+            // A number says little.
+            tracing::warn!("{flaw}");
+            if !matches!(error, Error::Refused(..)) {
+                self.state.lock().flaw.get_or_insert(flaw);
             }
         }
+        error.errno()
     }
 
-    /// Whether a descriptor that could write is left after a close by `thread`.
-    pub(super) fn is_held(&self, processes: &dyn Processes, thread: Thread) -> bool {
-        let writers = &mut *self.writers.lock();
-        let mut known = Vec::from_iter(writers.processes.iter().copied().chain([thread]));
-        known.dedup();
-        let since = *writers.opened_at.get_or_insert_with(|| processes.now());
-        let is_held = processes.is_written(self.inode, &known, since);
-        if !is_held || !processes.writes(thread, self.inode) {
-            let process = writers.threads.get(&thread).copied();
-            let process = process.unwrap_or_else(|| processes.process_of(thread));
-            writers.processes.retain(|it| Some(*it) != process);
-        }
-        // A process loses its descriptors before we are told, so a killed one's close may be on its way.
-        if !is_held && writers.processes.iter().any(|it| processes.fate(*it) != Fate::Sound) {
-            self.draft.spoil(WRITER_FAILED);
-        }
-        is_held
+    /// Why the job must not be saved.
+    pub fn flaw(&self) -> Option<Flaw> {
+        self.state.lock().flaw.clone()
     }
 
-    /// A shell opens the file for its command, which may fail before it has written anything.
-    pub(super) fn note_last_close(&self) {
-        if std::mem::take(&mut self.writers.lock().has_holder_failed) && self.draft.size() == 0 {
-            self.draft.spoil(WRITER_FAILED);
+    /// Whether one of these processes, or a descendant, has changed anything.
+    pub fn has_writer_among(&self, processes: &BTreeSet<u32>) -> bool {
+        !self.state.lock().writers.is_disjoint(processes)
+    }
+
+    /// Fails unless there is a job.
+    pub(crate) fn job(&self) -> Result<&Job> {
+        self.job.as_ref().ok_or(READ_ONLY)
+    }
+
+    /// Fails if the job is spoiled, so that it does not work on in vain.
+    pub(super) fn check(&self) -> Result<()> {
+        self.state.lock().flaw.as_ref().map_or(Ok(()), |it| Err(it.error.errno().into()))
+    }
+
+    pub(super) fn admit_reader(&self, thread: Thread) -> Result<()> {
+        if self.job.is_some() && self.lineage(thread)?.is_empty() { Err(STRANGER) } else { Ok(()) }
+    }
+
+    pub(super) fn admit_writer(&self, thread: Thread) -> Result<()> {
+        let lineage = self.lineage(thread)?;
+        if lineage.is_empty() {
+            return Err(STRANGER);
         }
+        self.state.lock().writers.extend(lineage.into_iter().chain([thread]));
+        self.check()
+    }
+
+    /// Notes a write through a handle, which its thread may have inherited.
+    pub(super) fn note_write(&self, thread: Thread) -> Result<()> {
+        if self.state.lock().writers.insert(thread) {
+            let lineage = self.lineage(thread)?;
+            self.state.lock().writers.extend(lineage);
+        }
+        self.check()
+    }
+
+    /// Notes that `thread` closes a descriptor that can write. It need not have written yet: a shell
+    /// opens a file for its command.
+    pub(super) fn note_close(&self, thread: Thread) -> Result<()> {
+        match self.job()?.processes.fate(thread).map_err(Error::of_proc)? {
+            Fate::Sound => self.check(),
+            // So ends the first command of `seq 1000000 | head -1`, which has inherited the job's log.
+            Fate::Killed(signal)
+                if signal == Signal::PIPE.as_raw() && !self.is_writer(thread)? =>
+            {
+                Ok(())
+            }
+            Fate::Killed(_) => Err(KILLED),
+            Fate::Hidden => Err(HIDDEN),
+        }
+    }
+
+    fn is_writer(&self, thread: Thread) -> Result<bool> {
+        let process = self.lineage(thread)?.first().copied();
+        Ok(process.is_none_or(|it| self.state.lock().writers.contains(&it)))
+    }
+
+    fn lineage(&self, thread: Thread) -> Result<Vec<u32>> {
+        self.job()?.processes.lineage(thread).map_err(Error::of_proc)
     }
 }

@@ -86,39 +86,34 @@ def a_job_whose_save_fails(it: Teller) -> None:
         it.put("taken", b"theirs")
         process.communicate(b"\n", 90)
     found = bool(process.returncode), it.names(), it.get("taken")
-    it.expect([506, 509], "it has stopped there", found, (True, ["taken", "z"], b"theirs"))
+    it.expect([506, 509], "it has saved nothing", found, (True, ["taken"], b"theirs"))
 
 
 @story(507, needs_quiet=True)
-def two_mounts(it: Teller) -> None:
+def a_mount_and_a_job(it: Teller) -> None:
     it.make().put("film", first := os.urandom(6 << 20))
     it.put("no//path", b"bytes")
-    with mounted(it, "one") as one, mounted(it, "two") as two:
+    with mounted(it, "one") as one:
         with (one / "film").open("rb") as reader:
             start = reader.read(10)
-            with (two / "film").open("wb") as writer:
-                writer.write(b"second")
-                writer.flush()
-                it.expect([507], "the old file stays until the close", it.get("film") == first)
-            it.expect([507], "a file that is closed", it.get("film"), b"second")
+            with job(it, "printf second > film; echo written; read line") as process:
+                process.stdout.readline()
+                it.expect([505], "the old file stays until the job ends", it.get("film") == first)
+                process.communicate(b"\n", 90)
+            it.expect([506], "a job that has ended", it.get("film"), b"second")
             it.expect([508], "a new open", (one / "film").read_bytes(), b"second")
             it.expect([508], "an open file keeps its version", start + reader.read() == first)
-        subprocess.run(["sh", "-c", "exec > film; echo half; kill -9 $$"], cwd=one, check=False)
-        it.expect([507], "after a writer was killed", it.get("film"), b"second")
         calls: list[Any] = [
-            (os.symlink, "film", one / "link"),
-            (os.link, one / "film", one / "link"),
+            (os.open, one / "film", os.O_WRONLY | os.O_TRUNC),
+            (os.open, one / "new", os.O_WRONLY | os.O_CREAT),
+            (os.rename, one / "film", one / "new"),
+            (os.unlink, one / "film"),
         ]
-        found = [refusal(*call) for call in calls]
-        found.append(refusal(lambda: os.write(os.open(one / "film", os.O_RDWR), b"in place")))
-        it.expect([509], "links, and a change in place", found, ["EPERM"] * 3)
-        it.expect([509], "after those", it.get("film"), b"second")
+        it.expect([507], "changes", [refusal(*call) for call in calls], ["EROFS"] * 4)
         it.expect([509], "a name that is no path", [*one.glob("no/*")], [])
-        locks = [os.open(at / "lock", os.O_CREAT | os.O_EXCL | os.O_WRONLY) for at in (one, two)]
-        for lock in locks:
-            os.write(lock, b"mine")
-        found = [refusal(os.close, lock) for lock in locks]
-        it.expect([507, 509], "two that make one file", found, [None, "EEXIST"])
+    script = "ln -s film link || ln film link || (echo in place 1<> film) || exit 9"
+    it.expect([509], "links, and a change in place", ending(it, script), 9)
+    it.expect([507, 509], "after those", (it.get("film"), it.get("new")), (b"second", None))
 
 
 @story(510, needs_quiet=True)

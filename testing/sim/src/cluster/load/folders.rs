@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use keelhaul_client::{Client, ListOptions};
+use keelhaul_client::{Client, ListOptions, PutOptions};
 use keelhaul_mount::{
-    Access, Error, Fate, Handle, Inode, Moment, Options, Processes, ROOT, Result, Saving, Spool,
+    Access, Claim, Error, Fate, Handle, Inode, Job, Options, Processes, ROOT, Result, Spool,
     Spools, Thread, Volume,
 };
 use keelhaul_notify::{Notifier, Receiver};
@@ -28,13 +28,14 @@ use crate::cluster::verdict::{Check, count, require};
 use crate::kernel;
 
 /// The counts that any long run must have.
-pub(crate) const EVENTS: [&str; 6] = [
+pub(crate) const EVENTS: [&str; 7] = [
     "folder: a file was saved",
     "folder: a file was saved in parts",
     "folder: a writer was killed",
     "folder: a replaced file was read",
     "folder: a job was saved",
     "folder: a notifier caught up",
+    "folder: a removal spared a later upload",
 ];
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
@@ -75,7 +76,7 @@ fn is_busy() -> bool {
 }
 
 async fn play(client: &Client, prefix: String, load: Load) -> Option<()> {
-    let mount = || volume(client, &prefix, Saving::AtClose);
+    let mount = || volume(client, &prefix, None);
     let mounts = [mount().await.ok()?, mount().await.ok()?];
     let told = Told::default();
     told.notifier(client, &prefix).begin().await.ok()?;
@@ -120,31 +121,50 @@ impl Episode<'_> {
             0 => self.save(&mount, name).await?,
             1 => _ = self.open(&mount, name).await,
             2 => self.read().await,
-            3 => rearrange(&mount, name, &mut self.files).await?,
+            3 => self.remove_beside_upload(name).await?,
             _ => self.job().await?,
         }
         Ok(())
     }
 
     async fn save(&mut self, mount: &Arc<Volume>, name: &'static str) -> Result<()> {
-        let Ok((handle, bytes)) = write(mount, name, self.load).await else { return Ok(()) };
+        let Ok(job) = self.begin_job().await else { return Ok(()) };
+        let mut files = self.files.clone();
+        let last = kernel::pick(&[WRITER, WRITER, WRITER, KILLED]);
+        let Ok((handle, bytes)) = write(&job, name, self.load).await else {
+            job.close().await;
+            return Ok(());
+        };
         // Nobody else sees it yet.
         _ = self.open(mount, name).await;
-        let last = kernel::pick(&[WRITER, WRITER, WRITER, KILLED]);
-        mount.write(last, handle, 0, &[])?;
         // The close of its parent may come before that of one that is killed.
-        let closed = mount.flush(kernel::pick(&[WRITER, last]), handle).await;
-        mount.release(handle);
-        require!(last != KILLED || closed.is_err(), Check::Script, "a killed writer has saved");
-        match closed {
-            Ok(()) => {
-                count(EVENTS[usize::from(bytes.len() >= FAR)]);
-                self.files.insert(name, bytes);
-            }
-            Err(error) if error.is_outcome_unknown() => return Err(error),
-            Err(_) if last == KILLED => count(EVENTS[2]),
-            Err(_) => {}
+        for thread in kernel::pick(&[[WRITER, last], [last, WRITER]]) {
+            _ = job.flush(thread, handle).map_err(|error| job.report((ROOT, name), &error));
         }
+        job.release(handle);
+        let event = EVENTS[usize::from(bytes.len() >= FAR)];
+        files.insert(name, bytes);
+        let is_saved = self.commit(&job, files).await?;
+        require!(last != KILLED || !is_saved, Check::Script, "a killed writer has saved");
+        if is_saved || last == KILLED {
+            count(if is_saved { event } else { EVENTS[2] });
+        }
+        Ok(())
+    }
+
+    /// A job removes a file, and another is uploaded in its place before that job is saved.
+    async fn remove_beside_upload(&mut self, name: &'static str) -> Result<()> {
+        let Ok(job) = self.begin_job().await else { return Ok(()) };
+        let Ok(Some(_)) = look_up(&job, WRITER, name).await else { return Ok(()) };
+        job.remove(WRITER, ROOT, name)?;
+        let (path, bytes) = (format!("{}{name}", self.prefix), content(next_number(), 100));
+        let bytes = Bytes::copy_from_slice(bytes);
+        self.client.put(BUCKET, &path, bytes.clone(), PutOptions::default()).await?;
+        self.files.insert(name, bytes);
+        if self.commit(&job, self.files.clone()).await? {
+            count(EVENTS[6]);
+        }
+        _ = self.open(&self.mounts[0].clone(), name).await;
         Ok(())
     }
 
@@ -184,9 +204,7 @@ impl Episode<'_> {
     }
 
     async fn job(&mut self) -> Result<()> {
-        let Ok(job) = volume(self.client, &self.prefix, Saving::AtCommit).await else {
-            return Ok(());
-        };
+        let Ok(job) = self.begin_job().await else { return Ok(()) };
         let mut files = self.files.clone();
         let work = async {
             for name in [(); 4].map(|()| kernel::pick(&NAMES)) {
@@ -194,21 +212,37 @@ impl Episode<'_> {
                     rearrange(&job, name, &mut files).await?;
                 } else {
                     let (handle, bytes) = write(&job, name, self.load).await?;
-                    job.flush(WRITER, handle).await?;
+                    job.flush(WRITER, handle)?;
                     job.release(handle);
                     files.insert(name, bytes);
                 }
             }
             Result::<_>::Ok(kernel::chance(0.7))
         };
-        let committed = if let Ok(true) = work.await { Some(job.commit().await) } else { None };
+        if !matches!(work.await, Ok(true)) {
+            job.close().await;
+        } else if self.commit(&job, files).await? {
+            count(EVENTS[4]);
+        }
+        Ok(())
+    }
+
+    async fn begin_job(&self) -> Result<Arc<Volume>> {
+        let (processes, spools) = (Arc::new(Machine), Box::new(Machine));
+        let job = Job { processes, spools, patience: Duration::from_secs(60) };
+        volume(self.client, &self.prefix, Some(job)).await
+    }
+
+    /// Ends a job that has succeeded, and would leave `files`. Says whether all of it was saved.
+    async fn commit(&mut self, job: &Volume, mut files: Files) -> Result<bool> {
+        let committed = match job.prepare().await {
+            Ok(prepared) => Some(prepared.commit().await),
+            Err(_) => None,
+        };
         job.close().await;
-        match committed {
-            Some(Ok(())) => {
-                self.files = files;
-                count(EVENTS[4]);
-            }
-            Some(Err(it)) if it.error.is_outcome_unknown() => return Err(it.error),
+        match &committed {
+            Some(Ok(())) => self.files = files,
+            Some(Err(it)) if it.error.is_outcome_unknown() => return Err(it.error.clone()),
             Some(Err(it)) => {
                 for path in it.saved.iter().chain(&it.removed) {
                     let name = NAMES.into_iter().find(|it| path.ends_with(it)).expect("its own");
@@ -218,16 +252,14 @@ impl Episode<'_> {
             }
             None => {}
         }
-        Ok(())
+        Ok(matches!(committed, Some(Ok(()))))
     }
 }
 
-async fn volume(client: &Client, prefix: &str, saving: Saving) -> Result<Arc<Volume>> {
-    let (bucket, prefix, spools) = (BUCKET.into(), prefix.into(), Box::new(Machine));
-    let read_ahead = kernel::pick(&[256 << 10, 8 << 20]);
-    let processes = Arc::new(Machine);
-    let options =
-        Options { bucket, prefix, saving, processes, read_ahead, spools, content_type: |_| None };
+async fn volume(client: &Client, prefix: &str, job: Option<Job>) -> Result<Arc<Volume>> {
+    let (bucket, prefix) = (BUCKET.into(), prefix.into());
+    let (read_ahead, names) = (kernel::pick(&[256 << 10, 8 << 20]), 1 << 20);
+    let options = Options { bucket, prefix, job, read_ahead, names, content_type: |_| None };
     Volume::new(client.clone(), options).await.map(Arc::new)
 }
 
@@ -243,7 +275,7 @@ async fn look_up(volume: &Volume, thread: Thread, name: &str) -> Result<Option<(
 async fn write(volume: &Volume, name: &str, load: Load) -> Result<(Handle, Bytes)> {
     let handle = loop {
         let Some((inode, _)) = look_up(volume, WRITER, name).await? else {
-            break volume.create(WRITER, (ROOT, name), false)?.1;
+            break volume.create(WRITER, (ROOT, name), Claim::Replace)?.1;
         };
         match volume.open(WRITER, inode, Access::Replace) {
             Err(error) if error.errno().raw_os_error() == libc::ESTALE => {}
@@ -264,12 +296,13 @@ async fn write(volume: &Volume, name: &str, load: Load) -> Result<(Handle, Bytes
 /// Removes a file or renames it, if it is there.
 async fn rearrange(volume: &Volume, name: &'static str, files: &mut Files) -> Result<()> {
     let to = kernel::pick(&NAMES);
-    if !files.contains_key(name) {
+    if look_up(volume, WRITER, name).await?.is_none() {
         return Ok(());
     } else if to == name {
-        volume.remove(WRITER, ROOT, name).await?;
+        volume.remove(WRITER, ROOT, name)?;
     } else {
-        volume.rename(WRITER, (ROOT, name), (ROOT, to), true).await?;
+        look_up(volume, WRITER, to).await?;
+        volume.rename(WRITER, (ROOT, name), (ROOT, to), true)?;
         files.insert(to, files[name].clone());
     }
     files.remove(name);
@@ -283,24 +316,12 @@ struct Machine;
 struct Memory(Mutex<Vec<u8>>);
 
 impl Processes for Machine {
-    fn process_of(&self, thread: Thread) -> Option<u32> {
-        Some(thread)
+    fn lineage(&self, thread: Thread) -> io::Result<Vec<u32>> {
+        Ok(vec![thread])
     }
 
-    fn fate(&self, thread: Thread) -> Fate {
-        if thread == KILLED { Fate::Killed } else { Fate::Sound }
-    }
-
-    fn now(&self) -> Moment {
-        Moment { last_id: READER, at: std::time::Instant::now() }
-    }
-
-    fn writes(&self, _: Thread, _: Inode) -> bool {
-        false
-    }
-
-    fn is_written(&self, _: Inode, _: &[Thread], _: Moment) -> bool {
-        false
+    fn fate(&self, thread: Thread) -> io::Result<Fate> {
+        Ok(if thread == KILLED { Fate::Killed(libc::SIGKILL) } else { Fate::Sound })
     }
 }
 
