@@ -168,6 +168,20 @@ class Restarts(PrefixCase):
         self.tool("keelhaul", "presign", "--revoke", url)
         self.assertNotEqual(encoder.wait(TIMEOUT_S), 0)
 
+    @needs_ffmpeg
+    def test_haproxy_waits_for_the_last_front_while_that_is_late(self):
+        port, metrics = free_port(), free_port()
+        self.use_front("--metrics", f"127.0.0.1:{metrics}")
+        self.start_haproxy_for(self.front, port, metrics)
+        url = self.prefix_url("", "PUT", f"--endpoint=http://127.0.0.1:{port}")
+        self.assertEqual(fetch("PUT", url + "early", b"x")[0], 200)
+        self.front.process.send_signal(signal.SIGSTOP)
+        time.sleep(4)
+        late = self.start(url + "late", "PUT", "Content-Length: 0\r\n")
+        time.sleep(0.5)
+        self.front.process.send_signal(signal.SIGCONT)
+        self.assertEqual(late.recv(12), b"HTTP/1.1 200")
+
     def start_haproxy_for(self, front, port, metrics):
         settings = {"LISTEN": f"127.0.0.1:{port}", "PATH": os.environ["PATH"] + ":/usr/sbin"}
         address = urllib.parse.urlsplit(front.endpoint).netloc
