@@ -116,15 +116,17 @@ class Encoders(RawCase):
             fetch("PUT", url + name, b"x", {"Content-Type": label})
             self.assertEqual(exchange("HEAD", url + name).headers["Content-Type"], served)
 
-    def test_https_has_tls_1_2_too_and_prefers_aes_128(self):
+    def test_https_has_tls_1_2_too_and_prefers_the_fastest_cipher_whose_key_lasts(self):
         node = next(cluster().rglob("gateway-0/node.pem")).parent
         self.use_front("--tls-certificate", node / "node.pem", "--tls-key", node / "node.key")
         address = urllib.parse.urlsplit(self.front.endpoint)
-        for version in ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3:
+        best = {ssl.TLSVersion.TLSv1_2: "CHACHA20", ssl.TLSVersion.TLSv1_3: "AES_128"}
+        for version, cipher in best.items():
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
             context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
             context.maximum_version = version
             plain = socket.create_connection((address.hostname, address.port), TIMEOUT_S)
             with context.wrap_socket(plain) as secure:
                 secure.sendall(b"GET / HTTP/1.1\r\n\r\n")
-                self.assertEqual((secure.recv(12), secure.cipher()[2]), (b"HTTP/1.1 403", 128))
+                self.assertEqual(secure.recv(12), b"HTTP/1.1 403")
+                self.assertIn(cipher, secure.cipher()[0])

@@ -28,5 +28,5 @@ pub(crate) const ISLANDS_RETIREMENT: Duration = LONG_LEASE.saturating_add(SHORT_
 pub(crate) const PROCESS_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How long a node that has been told to stop is given before it is killed. A front may need half of it
-/// to finish its requests.
+/// to finish its requests. A restart kills none that is still serving downloads.
 pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);

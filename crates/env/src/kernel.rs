@@ -17,13 +17,15 @@ use crate::net::Figures;
 /// The kernel's `tcp_info`, as far as it is needed. That of libc ends sooner with some C libraries.
 #[repr(C)]
 struct Info {
-    _before: [u32; 4],
+    state: u8,
+    _after_state: [u8; 15],
     snd_mss: u32,
     _after_mss: [u32; 12],
     rtt: u32,
     _after_rtt: [u32; 7],
     total_retrans: u32,
-    _after_retrans: [u32; 11],
+    _after_retrans: [u32; 10],
+    notsent_bytes: u32,
     min_rtt: u32,
     _after_min_rtt: [u64; 3],
     rwnd_limited: u64,
@@ -35,8 +37,10 @@ const _: () = assert!(offset_of!(Info, rtt) == offset_of!(libc::tcp_info, tcpi_r
 const _: () =
     assert!(offset_of!(Info, total_retrans) == 100 && offset_of!(Info, rcv_ooopack) == 224);
 
-/// The handshake gives the first round trip.
-pub(crate) fn figures(tcp: &TcpStream) -> Option<Figures> {
+/// The state of a connection that has been reset, or has timed out.
+const TCP_CLOSE: u8 = 7;
+
+fn info(tcp: &TcpStream) -> Option<Info> {
     // SAFETY: the structure has only integers, for which zeros are valid.
     let mut info: Info = unsafe { zeroed() };
     let (place, mut size) = ((&raw mut info).cast(), size_of::<Info>() as libc::socklen_t);
@@ -44,8 +48,18 @@ pub(crate) fn figures(tcp: &TcpStream) -> Option<Figures> {
     let status = unsafe {
         libc::getsockopt(tcp.as_raw_fd(), libc::IPPROTO_TCP, libc::TCP_INFO, place, &raw mut size)
     };
+    (status == 0).then_some(info)
+}
+
+pub(crate) fn has_unsent(tcp: &TcpStream) -> bool {
+    info(tcp).is_some_and(|it| it.notsent_bytes > 0 && it.state != TCP_CLOSE)
+}
+
+/// The handshake gives the first round trip.
+pub(crate) fn figures(tcp: &TcpStream) -> Option<Figures> {
+    let info = info(tcp)?;
     let micros = |it: u32| Duration::from_micros(it.into());
-    (status == 0 && info.rtt > 0).then(|| Figures {
+    (info.rtt > 0).then(|| Figures {
         round_trip: micros(info.rtt),
         shortest: micros(info.min_rtt.min(info.rtt)),
         segment_bytes: info.snd_mss as usize,

@@ -203,6 +203,11 @@ impl TcpStream {
         Poll::Ready(Ok((length, arrived.filter(|_| length < buffer.len()))))
     }
 
+    /// Whether the kernel holds bytes that the peer has had no room for, and may yet take.
+    pub fn has_unsent(&self) -> bool {
+        matches!(&self.0, Real(tcp) if kernel::has_unsent(tcp))
+    }
+
     /// Sets how much unsent data the kernel may hold. Nothing can overtake what it has been given.
     pub fn limit_unsent(&self, bytes: usize) -> io::Result<()> {
         match &self.0 {

@@ -11,11 +11,12 @@ use http::{HeaderMap, HeaderValue, Method, Request};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use keelhaul_env::net::TcpStream;
 use keelhaul_mux::{Gate, Incoming, date_first_bytes, tls};
 use prometheus_client::metrics::gauge::Gauge;
 use rustls::ServerConfig;
 use tokio::io::{self, AsyncRead, AsyncWrite};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::drain::Drain;
 use crate::ffmpeg::{self, Mute};
@@ -43,6 +44,9 @@ pub(crate) const IDLE_TIME: Duration = Duration::from_secs(60);
 /// How long a refused body is read, so that its client can learn why.
 const CLOSING_TIME: Duration = Duration::from_secs(10);
 
+/// How often a connection that has ended is looked at, until its last byte has left.
+const UNSENT_POLL: Duration = Duration::from_secs(1);
+
 /// How long a viewer that has closed its side is kept while there is nothing to send it. Only
 /// sending would show whether it has gone, or still reads.
 const PARTING_TIME: Duration = Duration::from_secs(1);
@@ -67,8 +71,8 @@ pub(crate) async fn serve_connection(
     _ = socket.reset_on_close(true);
     let place = handler.places.enter(permit);
     let activity = Arc::new(Activity::default());
-    let serve = async {
-        let (mut socket, context) = (gate.over(&mut socket), (&drain, &gate));
+    let talk = async |socket: &mut TcpStream| {
+        let (mut socket, context) = (gate.over(socket), (&drain, &gate));
         let Some(tls) = tls else {
             let origin = (address, accepted, Some(spoke_by));
             return serve_http(socket, origin, (&place, &activity), handler, context).await;
@@ -87,12 +91,20 @@ pub(crate) async fn serve_connection(
         };
         serve_http(socket, (address, accepted, None), (&place, &activity), handler, context).await
     };
+    let serve = async {
+        let is_cut = talk(&mut socket).await;
+        // Once the socket is closed, the kernel gives a reader that has paused only some minutes for the rest.
+        while !is_cut && socket.has_unsent() {
+            sleep(UNSENT_POLL).await;
+        }
+        is_cut
+    };
     let is_cut = tokio::select! {
         biased;
         () = place.lost() => false,
         is_cut = serve => is_cut,
         never = gate.keep_time() => match never {},
-        () = drain.overdue(|| activity.progress()) => true,
+        () = drain.overdue(|| activity.is_download()) => true,
     };
     _ = socket.reset_on_close(is_cut);
     open.dec();

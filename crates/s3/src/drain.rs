@@ -14,10 +14,6 @@ const LAST_CALL: Duration = Duration::from_millis(500);
 /// How long requests then get to end. It covers the live upload of a segment of 10 s.
 const FINISHING_TIME: Duration = Duration::from_secs(12);
 
-/// A download of a saved version may go on until it has not moved for this long, or up to twice as long.
-/// An encoder would take one that is cut for a short film.
-const STALL_TIME: Duration = Duration::from_secs(60);
-
 /// The stages of a stop, in their order.
 #[derive(Clone)]
 pub(crate) struct Drain {
@@ -39,13 +35,14 @@ impl Drain {
         sleep(LAST_CALL).await;
     }
 
-    /// Waits until a connection is to be cut. `progress` counts its writes, while it has such a download.
-    pub(crate) async fn overdue(&self, progress: impl Fn() -> Option<u64>) {
+    /// Waits until a connection is to be cut. The download of a saved version never is, however long it pauses:
+    /// an encoder would take it for a short film. A request that follows one has its own time to finish.
+    pub(crate) async fn overdue(&self, is_download: impl Fn() -> bool) {
         self.last_call().await;
-        sleep(FINISHING_TIME).await;
-        while let before @ Some(_) = progress() {
-            sleep(STALL_TIME).await;
-            if progress() == before {
+        loop {
+            let was_download = is_download();
+            sleep(FINISHING_TIME).await;
+            if !was_download && !is_download() {
                 break;
             }
         }
@@ -70,13 +67,13 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_a_download_that_moves_outlasts_the_finishing_time() {
+    async fn only_a_download_outlasts_the_finishing_time() {
         let drain = Drain::new(CancellationToken::new());
         drain.refusing.cancel();
         let began = Instant::now();
-        drain.overdue(|| None).await;
+        drain.overdue(|| false).await;
         assert_eq!(began.elapsed(), LAST_CALL + FINISHING_TIME);
-        drain.overdue(|| Some((began.elapsed().as_secs() / 50).min(72))).await;
-        assert!((3600..=3720).contains(&began.elapsed().as_secs()));
+        drain.overdue(|| began.elapsed() < Duration::from_hours(1)).await;
+        assert!((3612..=3624).contains(&began.elapsed().as_secs()));
     }
 }

@@ -112,10 +112,8 @@ impl Activity {
         state.is_held_back
     }
 
-    /// A number that rises as such a download moves.
-    pub(crate) fn progress(&self) -> Option<u64> {
-        let state = self.0.lock();
-        state.is_download.then_some(state.moves)
+    pub(crate) fn is_download(&self) -> bool {
+        self.0.lock().is_download
     }
 
     /// Has the present request dropped as soon as its client leaves.

@@ -75,7 +75,8 @@ fn acceptor((chain, key): &Files, pem: &Contents) -> Result<Arc<ServerConfig>, E
     Ok(Arc::new(config))
 }
 
-/// AES-128 comes first, since it is the fastest.
+/// AES-128 comes first, since it is the fastest. But TLS 1.2 cannot change its key, and one of AES is worn out
+/// after 256 GiB, which would cut a download. So there ChaCha20 comes before it.
 fn provider() -> CryptoProvider {
     static SUITES: LazyLock<[Tls13CipherSuite; 3]> = LazyLock::new(|| {
         [TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256].map(
@@ -93,9 +94,9 @@ fn provider() -> CryptoProvider {
     });
     let mut provider = aws_lc_rs::default_provider();
     provider.cipher_suites.retain(|it| it.tls13().is_none());
-    provider
-        .cipher_suites
-        .sort_by_key(|it| !it.suite().as_str().is_some_and(|it| it.contains("AES_128")));
+    provider.cipher_suites.sort_by_key(|it| {
+        ["CHACHA20", "AES_128"].map(|name| !it.suite().as_str().is_some_and(|it| it.contains(name)))
+    });
     provider.cipher_suites.splice(..0, SUITES.iter().map(SupportedCipherSuite::Tls13));
     provider
 }

@@ -229,10 +229,7 @@ impl Cluster {
         let restart = |nodes: &[&Node]| {
             let units =
                 self.units.iter().filter(|it| nodes.iter().any(|node| node.name == it.name));
-            {
-                let _lock = lock(&self.dir)?;
-                stop(&units.clone().map(|unit| &unit.pid).collect::<Vec<_>>(), Signal::TERM)?;
-            }
+            self.hand_over(&Vec::from_iter(units.clone()))?;
             units.into_iter().try_for_each(|unit| self.start(&unit.name))
         };
         // An earlier run may have been cut short between a stop and a start.

@@ -5,6 +5,7 @@
 
 mod bundle;
 mod change;
+mod handover;
 mod plan;
 mod ports;
 mod process;
@@ -265,7 +266,8 @@ impl Cluster {
         ];
         for roles in order {
             let units = self.units.iter().filter(|unit| roles.contains(&unit.role));
-            stop(&units.map(|unit| &unit.pid).collect::<Vec<_>>(), signal)?;
+            let retired = Vec::from_iter(units.clone().flat_map(Unit::retired));
+            stop(&units.map(|unit| &unit.pid).chain(&retired).collect::<Vec<_>>(), signal)?;
         }
         self.stop_removed(signal)
     }

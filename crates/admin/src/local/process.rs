@@ -36,6 +36,10 @@ impl PidFile {
         Ok(keelhaul_node::files::write(&self.0, &stat.identity)?)
     }
 
+    pub(super) fn remove(&self) -> io::Result<()> {
+        fs::remove_file(&self.0)
+    }
+
     /// Records this process, unless the file stands for another that still runs.
     pub(super) fn claim(&self) -> anyhow::Result<()> {
         let own = std::process::id();

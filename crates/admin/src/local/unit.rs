@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom, Write};
+use std::net::TcpStream;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -22,6 +23,8 @@ const UNFORMATTED: &str = "unformatted";
 /// In the folder of a node that keeps data, from its first start until its removal is known to have
 /// ended. It holds the node's role, which the topology may no longer give.
 const NEEDED: &str = "needed";
+/// Begins the name of the pid file of a front that has a successor, and may still serve downloads.
+const RETIRED: &str = "retired-";
 const LOG_TAIL_BYTES: u64 = 2000;
 
 /// One node of a local cluster, whether or not it is running.
@@ -285,6 +288,33 @@ impl Unit {
         let listens = listens(self.pid.pid()?, port);
         // A process that has ended meanwhile cannot be looked into either.
         self.pid.pid().map(|_| listens)
+    }
+
+    pub(super) fn is_alive(&self) -> bool {
+        let page = keelhaul_node::http::get(&self.metrics, "/healthz", ANSWER_TIMEOUT);
+        page.is_ok() && self.pid.pid().is_some()
+    }
+
+    pub(super) fn has_freed_ports(&self) -> bool {
+        [&self.address, &self.metrics].into_iter().all(|address| {
+            TcpStream::connect(address)
+                .is_err_and(|it| it.kind() == io::ErrorKind::ConnectionRefused)
+        })
+    }
+
+    /// Keeps track of its process, whose place another is about to take.
+    pub(super) fn retire(&self) -> anyhow::Result<()> {
+        self.retired().filter(|it| it.state() == State::Gone).try_for_each(|it| it.remove())?;
+        let Some(pid) = self.pid.pid() else { return Ok(()) };
+        Ok(fs::copy(self.folder.join("pid"), self.folder.join(format!("{RETIRED}{pid}")))
+            .map(drop)?)
+    }
+
+    /// The processes that it has had before, and that may still run.
+    pub(super) fn retired(&self) -> impl Iterator<Item = PidFile> {
+        let files = fs::read_dir(&self.folder).into_iter().flatten().flatten();
+        let files = files.filter(|it| it.file_name().to_string_lossy().starts_with(RETIRED));
+        files.map(|it| PidFile::new(it.path()))
     }
 
     pub(super) fn expect_running(&self) -> anyhow::Result<()> {
