@@ -14,7 +14,7 @@ use keelhaul_model::etag_digest;
 use keelhaul_node::token::Verb;
 use s3s::access::{S3Access, S3AccessContext};
 use s3s::auth::{S3Auth, SecretKey};
-use s3s::dto::{ListObjectsInput, ListObjectsV2Input, PostObjectInput};
+use s3s::dto::{CopySource, ListObjectsInput, ListObjectsV2Input, PostObjectInput};
 use s3s::path::S3Path;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use tokio::sync::watch;
@@ -33,7 +33,11 @@ use crate::overwrites::{Overwrite, Overwrites};
 use crate::prefix_url::{PrefixUrl, has_dot_segment};
 use crate::query::{pairs, parameters};
 use crate::retries::{Attempt, HiddenRetry};
-use crate::{body, signed, unsupported, xml_body};
+use crate::{body, headers, signed, unsupported, xml_body};
+
+/// The anonymous account, with which a copy is to read its source.
+#[derive(Clone)]
+pub(crate) struct PublicSource(pub(crate) Arc<Account>);
 
 /// All that a URL for a prefix can do. Its methods narrow that.
 const BY_PREFIX_URL: &[&str] = &["GetObject", "HeadObject", "PutObject", "DeleteObject"];
@@ -238,6 +242,22 @@ impl Access {
         }
     }
 
+    /// What a policy lets anyone get, it lets those who sign copy.
+    async fn public_source(&self, account: &Account, head: &Head) -> Option<PublicSource> {
+        let source = head.signer.as_ref().and_then(|_| headers::copy_source(&head.headers))?;
+        let CopySource::Bucket { bucket, key, version_id: None } = source else { return None };
+        let anonymous = self.accounts.anonymous();
+        let is_public = account.tenant == anonymous.tenant
+            && account.lacks(Verb::Read, &bucket, &key)
+            && !has_dot_segment(&key)
+            && Box::pin(anonymous.settings_for_stranger(&bucket))
+                .await
+                .ok()?
+                .policy
+                .allows_get(&key);
+        is_public.then_some(PublicSource(anonymous))
+    }
+
     async fn check_public(&self, request: &S3AccessContext<'_>) -> S3Result<()> {
         let anonymous = self.accounts.anonymous();
         let settings =
@@ -322,6 +342,9 @@ impl S3Access for Access {
             let bucket = request.s3_path().get_bucket_name().unwrap_or_default();
             let admitted = Box::pin(account.admit_change(&attempt, bucket)).await?;
             request.extensions_mut().insert(admitted);
+        }
+        if let Some(source) = self.public_source(&account, &head).await {
+            request.extensions_mut().insert(source);
         }
         if let Some(keep_alive) = request.extensions_mut().remove::<KeepAlive>() {
             keep_alive.note_operation(request, &account);

@@ -6,7 +6,7 @@ use keelhaul_node::token::Verb;
 use s3s::dto::{Initiator, Owner};
 use s3s::{S3Request, S3Result, s3_error};
 
-use crate::access::{conceal, not_public};
+use crate::access::{PublicSource, conceal, not_public};
 use crate::access_log::Sender;
 use crate::accounts::Account;
 use crate::clients::ClientLease;
@@ -45,6 +45,14 @@ impl Caller {
     pub(super) fn formerly(&self) -> S3Result<Option<Self>> {
         let new = |it| Self::new(it, self.attempt.clone(), self.sender.clone(), self.is_signed);
         self.account.by_name.clone().map(new).transpose()
+    }
+
+    /// A stranger, if it is as one that it reads the source of the copy that `request` asks for.
+    pub(super) fn as_stranger<T>(&self, request: &S3Request<T>) -> S3Result<Option<Self>> {
+        let new = |PublicSource(account): &_| {
+            Self::new(account.clone(), Attempt::default(), self.sender.clone(), false)
+        };
+        request.extensions.get().map(new).transpose()
     }
 
     fn new(

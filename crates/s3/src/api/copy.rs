@@ -1,9 +1,10 @@
 //! Copies. A gateway copies a whole object, and the front reads it only if it needs a new checksum.
-//! The bytes of a part come through the front.
+//! The bytes of a part come through the front, and so do those that the caller may read only as a stranger.
 
 use http::HeaderMap;
 use keelhaul_client::{
-    Condition, CopyOptions, Download, ErrorKind, GetOptions, Metadata, ObjectInfo, Range, Tag,
+    Condition, CopyOptions, Download, ErrorKind, GetOptions, Metadata, ObjectInfo, PutOptions,
+    Range, Tag,
 };
 use keelhaul_model::etag_digest;
 use keelhaul_node::token::Verb;
@@ -123,6 +124,13 @@ async fn make_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3R
         return Err(s3_error!(InvalidRequest, "A copy of an object to itself must change it."));
     }
 
+    if let Some(stranger) = caller.as_stranger(request)? {
+        let key = check_acl_unless_replayed(caller, to, request).await?;
+        let options = PutOptions { key, condition, retention, ..PutOptions::default() };
+        let asked = (metadata, tags, algorithm);
+        return Box::pin(copy_public((caller, &stranger), (&from, to), asked, options)).await;
+    }
+
     let sent = request
         .headers
         .iter()
@@ -168,6 +176,28 @@ async fn make_copy(caller: &Caller, request: &S3Request<CopyObjectInput>) -> S3R
         }
     }
     Err(s3_error!(ServiceUnavailable, "The source keeps changing."))
+}
+
+/// No one token can make this copy, so it is a get and a put. A stranger is shown no tags.
+async fn copy_public(
+    (caller, stranger): (&Caller, &Caller),
+    (from, to): (&Original, (&str, &str)),
+    (metadata, tags, algorithm): (Option<Metadata>, Option<Tags>, Option<Algorithm>),
+    options: PutOptions,
+) -> S3Result<ObjectInfo> {
+    // A put has no alias, so a repeat must have its answer before that would be sent early.
+    if let Some(key) = options.key.as_ref().filter(|_| !caller.attempt.is_keyed)
+        && caller.attempt.may_be_repeat
+        && let Ok(Some(saved)) = caller.client.recall(to.0, to.1, key).await
+    {
+        return Ok(saved);
+    }
+    let download = open(stranger, from, None).await?;
+    let metadata = metadata.or_else(|| download.info().metadata.clone()).unwrap_or_default();
+    let options = PutOptions { metadata: tags.unwrap_or_default().stored_in(metadata), ..options };
+    let mut body = Body::copied(&caller.account, download, Claims::none(algorithm));
+    let result = caller.client.put_and_describe(to, &mut body, options).await;
+    result.map_err(|error| body.blame(error))
 }
 
 /// Completes `options` by what the source is now. The gateway reads it again, and must find the same.
@@ -265,7 +295,9 @@ async fn copy_part(
     let mut claims = Claims::none(None);
     prepare_part(caller, &upload, input.part_number, &mut claims).await?;
     let from = Original::new(caller, &request.headers).await?;
-    let download = open(caller, &from, range.clone().map(Range::Bounded)).await?;
+    let stranger = caller.as_stranger(request)?;
+    let download =
+        open(stranger.as_ref().unwrap_or(caller), &from, range.clone().map(Range::Bounded)).await?;
     if range.is_some_and(|range| range != download.range()) {
         let mut error = s3_error!(InvalidRange, "The range runs past the end of the source.");
         error.set_status_code(http::StatusCode::BAD_REQUEST);
@@ -299,6 +331,7 @@ async fn open(caller: &Caller, from: &Original, range: Option<Range>) -> S3Resul
     let options = GetOptions { range, version_id: from.version_id, ..GetOptions::default() };
     let download = caller.client.get(&from.bucket, &from.name, options).await;
     let download = from.target().explain(caller, download).await.map_err(unless_marker)?;
+    caller.check_still_public(&from.bucket, |it| it.policy.allows_get(&from.name)).await?;
     from.check(download.info())?;
     Ok(download)
 }
