@@ -3,7 +3,7 @@
 The front answers a write of that SDK with a 307 that adds a signed ticket to its URL, and uses the ticket as its key. libcurl's resend keeps the
 ticket, and another process gets another. This replaces guessing by the connection and the second.
 
-**Status:** in use. It replaces [the carriers and their marks](bugs/retry-of-the-sdk-for-cpp-is-applied-again.md).
+**Status:** in use, but [no body in chunks is redirected](twins.md) any more. It replaces [the carriers and their marks](bugs/retry-of-the-sdk-for-cpp-is-applied-again.md).
 
 ## The problem
 

@@ -38,6 +38,37 @@ class Public(PublicCase):
         self.s3.delete_bucket_policy(Bucket=self.bucket)
         self.assertEqual([fetch("GET", url)[0] for url in urls], [403, 403])
 
+    def test_a_key_may_copy_what_anyone_may_get_and_no_more(self):
+        self.put("hls/a.ts", b"frames", Metadata={"take": "2"}, Tagging="private=yes")
+        self.publish()
+        self.s3.create_bucket(Bucket=(own := self.bucket + "-own"))
+        editor = self.front_with_grants(f"all:{own}").client()
+        self.addCleanup(editor.close)
+        to = {"Bucket": own, "Key": "copy"}
+        editor.copy_object(**to, CopySource=self.at("hls/a.ts"))
+        copy = editor.get_object(**to)
+        self.assertEqual((copy["Body"].read(), copy["Metadata"]), (b"frames", {"take": "2"}))
+        self.assertEqual(editor.get_object_tagging(**to)["TagSet"], [])
+        part = to | {"UploadId": editor.create_multipart_upload(**to)["UploadId"], "PartNumber": 1}
+        copied = editor.upload_part_copy(**part, CopySource=self.at("hls/a.ts"))
+        self.assertEqual(copied["CopyPartResult"]["ETag"], copy["ETag"])
+        with self.refused(412, "PreconditionFailed"):
+            editor.copy_object(**to, CopySource=self.at("hls/a.ts"), CopySourceIfMatch='"other"')
+        with self.refused(403, "AccessDenied"):
+            editor.copy_object(**self.at("hls/b.ts"), CopySource=self.at("hls/a.ts"))
+        for source in self.at("secret"), self.at("hls/a.ts") | {"VersionId": "1"}:
+            with self.refused(403, "AccessDenied"):
+                editor.copy_object(**to, CopySource=source)
+            with self.refused(403, "AccessDenied"):
+                editor.upload_part_copy(**part, CopySource=source)
+
+    def test_an_error_is_xml_whatever_name_it_quotes(self):
+        viewer = self.front_with_grants("read:*").client()
+        self.addCleanup(viewer.close)
+        for name in "take\x1b[2J.mov", "take\uffff":
+            with self.refused(403, "AccessDenied"):
+                viewer.put_object(**self.at(name), Body=b"frames")
+
     def test_a_buckets_acl_opens_nothing(self):
         self.put("contract", ACL="private")
         acl = self.s3.get_bucket_acl(Bucket=self.bucket)

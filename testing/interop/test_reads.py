@@ -10,6 +10,13 @@ class Reads(RawCase):
         request = self.sign("HEAD", f"/{name}", headers)
         return exchange("HEAD", request.url, None, dict(request.headers))
 
+    def test_a_range_past_the_end_gives_the_size_where_the_crt_client_looks_for_it(self):
+        for size in 0, 5:
+            self.put("a", bytes(size))
+            status, xml = self.signed("GET", "/a", b"", {"Range": f"bytes={size}-8388607"})
+            self.assertEqual(status, 416)
+            self.assertIn(b"<ActualObjectSize>%d</ActualObjectSize>" % size, xml)
+
     def keep_versions(self):
         self.s3.put_bucket_versioning(
             Bucket=self.bucket, VersioningConfiguration={"Status": "Enabled"}

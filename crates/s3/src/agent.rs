@@ -13,9 +13,14 @@ impl Agent {
         Self(headers::text(headers, USER_AGENT).unwrap_or_default().to_ascii_lowercase())
     }
 
-    /// Processes that are forked from one user of AWS's SDK for C++ all send the same series of ids.
-    pub(crate) fn repeats_invocation_ids(&self) -> bool {
+    /// See [`crate::retries`], which also knows that SDK by its ids.
+    pub(crate) fn is_sdk_for_cpp(&self) -> bool {
         self.0.contains("aws-sdk-cpp")
+    }
+
+    /// That SDK does with libcurl. A program that gives itself another name may have another HTTP client too.
+    pub(crate) fn follows_redirects(&self) -> bool {
+        self.is_sdk_for_cpp() && !self.hides_retries()
     }
 
     /// AWS's CRT client retries beneath the SDK, and so sends `attempt=1` each time.

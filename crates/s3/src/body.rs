@@ -26,7 +26,7 @@ use crate::detail::Detail;
 use crate::error::{custom, to_s3};
 use crate::hashing::Md5;
 use crate::headers;
-use crate::intake::Intake;
+use crate::intake::{Intake, OWN_BYTES};
 use crate::keys::hex;
 use crate::overwrites::{CommitPermit, Overwrite};
 use crate::query::parameters;
@@ -309,6 +309,24 @@ impl Body {
     pub(crate) async fn has_bytes(&mut self) -> bool {
         self.read_on().await;
         !self.current.is_empty()
+    }
+
+    /// Reads all of it, if it is short enough to be held, and says whether it has. Its digests are then known.
+    pub(crate) async fn read_if_short(&mut self) -> S3Result<bool> {
+        let Some(size) = self.size.filter(|it| *it <= OWN_BYTES as u64) else { return Ok(false) };
+        let mut whole = Vec::with_capacity(size as usize);
+        while self.end.is_none() {
+            self.read_on().await;
+            if (whole.len() + self.current.len()) as u64 > size {
+                return Err(s3_error!(
+                    IncompleteBody,
+                    "The body is longer than it was said to be."
+                ));
+            }
+            whole.extend_from_slice(&std::mem::take(&mut self.current));
+        }
+        self.current = whole.into();
+        self.end.take_if(|it| it.is_err()).unwrap_or(Ok(())).map(|()| true)
     }
 
     /// Waits until there are bytes to take, or the body has ended.

@@ -1,6 +1,7 @@
 //! Keelhaul's errors, as S3's.
 
-use http::StatusCode;
+use http::header::CONTENT_RANGE;
+use http::{HeaderMap, StatusCode};
 use keelhaul_client::{Error, ErrorKind};
 use percent_encoding::{AsciiSet, CONTROLS, utf8_percent_encode};
 use s3s::{HttpResponse, S3Error, S3ErrorCode as Code, s3_error};
@@ -22,11 +23,11 @@ const S3S_MESSAGES: &[(&str, Code)] = &[
 
 /// Gives an error that `s3s` has written the code and the fields that S3's would have.
 pub(crate) fn complete(
-    mut status: StatusCode,
+    (mut status, headers): (StatusCode, &HeaderMap),
     xml: &str,
     (id, path): (u64, &str),
 ) -> (StatusCode, String) {
-    let mut xml = xml.to_owned();
+    let mut xml = printable(xml);
     let is_meant = |start| xml.contains(&format!("<Code>InvalidRequest</Code><Message>{start}"));
     if let Some((_, code)) = S3S_MESSAGES.iter().find(|(start, _)| is_meant(start)) {
         status = code.status_code().unwrap_or(status);
@@ -35,8 +36,26 @@ pub(crate) fn complete(
     let reason = status.canonical_reason().filter(|_| !xml.contains("<Message>"));
     let message = reason.map(|it| format!("<Message>{it}</Message>")).unwrap_or_default();
     let path = utf8_percent_encode(path, NOT_IN_XML);
-    let end = format!("{message}<Resource>{path}</Resource><RequestId>{id}</RequestId></Error>");
+    // By this, AWS's CRT client knows an empty object.
+    let size = headers.get(CONTENT_RANGE).and_then(|it| it.to_str().ok()?.strip_prefix("bytes */"));
+    let size =
+        size.map(|it| format!("<ActualObjectSize>{it}</ActualObjectSize>")).unwrap_or_default();
+    let end =
+        format!("{message}{size}<Resource>{path}</Resource><RequestId>{id}</RequestId></Error>");
     (status, xml.replace("</Error>", &end))
+}
+
+/// A message may quote a name, with characters that XML cannot carry, or that a terminal would obey.
+fn printable(text: &str) -> String {
+    let mut printable = String::with_capacity(text.len());
+    for it in text.chars() {
+        if it.is_control() || matches!(it, '\u{fffe}' | '\u{ffff}') {
+            printable.extend(utf8_percent_encode(it.encode_utf8(&mut [0; 4]), CONTROLS));
+        } else {
+            printable.push(it);
+        }
+    }
+    printable
 }
 
 /// The code of the error that `answer` is.

@@ -2,13 +2,15 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use http::header::{
     ACCESS_CONTROL_REQUEST_METHOD, AUTHORIZATION, CONNECTION, CONTENT_RANGE, CONTENT_TYPE, EXPECT,
     ORIGIN, SERVER, VARY,
 };
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Uri};
-use hyper::body::{Body as _, Incoming};
+use http_body_util::StreamBody;
+use hyper::body::{Body as _, Frame, Incoming};
 use s3s::config::{S3Config, StaticConfigProvider};
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::validation::NameValidation;
@@ -283,12 +285,17 @@ fn amend(answer: &mut HttpResponse, uri: &Uri, (id, path): (u64, &str)) {
     if status == StatusCode::OK && answer.headers().contains_key(CONTENT_RANGE) {
         *answer.status_mut() = StatusCode::PARTIAL_CONTENT;
     }
+    if status == StatusCode::TEMPORARY_REDIRECT {
+        // The SDK for C++ 1.11.4 would hold the last answer to this one's `Content-Length`, if it had one.
+        let nothing = futures::stream::empty::<std::io::Result<Frame<Bytes>>>();
+        *answer.body_mut() = s3s::Body::http_body_unsync(StreamBody::new(nothing));
+    }
     // An object's bytes are always a stream, so this is never one of those.
     let Some(xml) = answer.body().bytes() else { return };
     let xml = String::from_utf8_lossy(&xml);
     let is_xml = answer.headers().get(CONTENT_TYPE).is_some_and(|it| it == "application/xml");
     if status.is_client_error() || status.is_server_error() {
-        let (status, xml) = error::complete(status, &xml, (id, path));
+        let (status, xml) = error::complete((status, answer.headers()), &xml, (id, path));
         (*answer.status_mut(), *answer.body_mut()) = (status, xml.into());
     } else if has_parameter(uri, "attributes") {
         *answer.body_mut() =

@@ -33,7 +33,7 @@ use crate::form_head::{Field, FormHead};
 use crate::places::Place;
 
 /// What a request may hold without any shared memory.
-const OWN_BYTES: usize = 128 << 10;
+pub(crate) const OWN_BYTES: usize = 128 << 10;
 
 /// Enough for a completion of 10,000 parts, with checksums.
 pub(crate) const MAX_DOCUMENT_BYTES: usize = 4 << 20;

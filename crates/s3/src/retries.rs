@@ -18,6 +18,9 @@ use crate::query::parameters;
 use crate::receipts::{Receipts, is_bar};
 use crate::ticket::{Call, SharedId, ambiguous};
 
+/// How many puts with one ticket, and each with other bytes, can be saved one after another.
+const MOST_RESULTS: usize = 64;
+
 /// What a request says of the write that it is an attempt at.
 #[derive(Clone, Default)]
 pub(crate) struct Attempt {
@@ -58,7 +61,7 @@ impl Attempt {
             || headers::text(headers, "amz-sdk-retry").is_some_and(|it| it.starts_with("0/"));
         let may_be_repeat = !is_first;
         let agent = Agent::of(headers);
-        if agent.repeats_invocation_ids() {
+        if may_be_shared(&call) || agent.is_sdk_for_cpp() {
             let shared = Some(SharedId::of(request, &call, may_be_repeat).into());
             return Self { may_be_repeat, shared, ..Self::default() };
         }
@@ -82,19 +85,23 @@ impl Attempt {
         Ok(Self { id: Some(id), may_be_repeat, is_ambiguous, ..self.clone() })
     }
 
-    /// For an ambiguous put whose key has a result: the same with another key, and the ETag of that result. If
-    /// its body has another, no earlier attempt of its own has had a ticket, and it is a new write.
-    pub(crate) async fn past_result(
-        &self,
+    /// Moves an ambiguous put on to the first key of its series that has no result, and gives the ETags of the
+    /// results before. If its body has none of those, no earlier attempt of its own is saved, and it is a new write.
+    pub(crate) async fn pass_results(
+        &mut self,
         client: &Client,
         (bucket, name): (&str, &str),
-    ) -> Option<(Self, String)> {
-        let id = self.id.as_ref().filter(|_| self.is_ambiguous)?;
-        let saved = Box::pin(client.recall(bucket, name, &self.key()?)).await.ok()??;
-        Some((
-            Self { id: Some([id, &b"+"[..]].concat().into()), ..self.clone() },
-            saved.etag().into_owned(),
-        ))
+    ) -> Vec<String> {
+        let mut etags = Vec::new();
+        while self.is_ambiguous
+            && etags.len() < MOST_RESULTS
+            && let Some(key) = self.key()
+            && let Ok(Some(saved)) = Box::pin(client.recall(bucket, name, &key)).await
+        {
+            etags.push(saved.etag().into_owned());
+            self.id = self.id.take().map(|id| [&id, &b"+"[..]].concat().into());
+        }
+        etags
     }
 
     pub(crate) fn key(&self) -> Option<Key> {
@@ -224,6 +231,12 @@ impl Attempt {
             .err()
             .is_none_or(|it| matches!(it.kind(), ErrorKind::KeyReused | ErrorKind::ConditionFailed))
     }
+}
+
+/// Processes that are forked from one user of AWS's SDK for C++ all send the same series of ids. It alone
+/// writes them in capitals. The id is signed, and so outlasts any program or proxy that replaces `User-Agent`.
+fn may_be_shared(id: &str) -> bool {
+    id.len() == 36 && id.bytes().all(|it| matches!(it, b'0'..=b'9' | b'A'..=b'F' | b'-'))
 }
 
 /// Whether the `cause` of a `NoSuchBucket` is the result of every attempt.

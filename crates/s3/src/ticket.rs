@@ -7,6 +7,9 @@
 //! is the receipt of a write whose condition is false. If the id has had no ticket, the retry is the
 //! call's first attempt that can take effect. If it has had one, the retry shares that one's key. If it has
 //! had more, nothing tells which is its own, and its outcome is unknown.
+//!
+//! A request that cannot be redirected is *direct*, and its ticket is the second in which it was signed. A proxy
+//! that sends it again sends that too. So may a forked job, and so such a *twin* is as ambiguous as a retry.
 
 use aws_lc_rs::hmac;
 use base64_simd::URL_SAFE_NO_PAD as BASE64;
@@ -35,6 +38,9 @@ const PURPOSE: &[u8] = b"keelhaul ticket 1\0";
 /// the marks that speak of it, which the cluster keeps for a day by default.
 const ERA: i64 = 6 * 3600;
 
+/// By how many seconds a client's clock may step back between an attempt and its retry.
+const CLOCK_STEP: i64 = 60;
+
 /// A request whose invocation id other calls may have too.
 #[derive(Clone)]
 pub(crate) struct SharedId {
@@ -45,8 +51,10 @@ pub(crate) struct SharedId {
     /// As it was signed.
     query: String,
     ticket: Option<String>,
-    /// It cannot be sent twice, and so is given its ticket with no redirect.
-    goes_once: bool,
+    /// It may be a retry, though it is called a first attempt.
+    may_hide_retry: bool,
+    /// It is given its ticket with no redirect.
+    pub(crate) is_direct: bool,
     /// By its client's clock, in Unix seconds.
     signed_at: i64,
 }
@@ -96,21 +104,27 @@ impl SharedId {
         let mut lines = Vec::from_iter(asked.map(|it| [it.0.as_bytes(), it.1].join(&b':')));
         lines.sort();
         let digest = Md5::new_with_prefix(format!("{call} {} {query}\n", request.method()));
-        // The SDK cannot rewind a body in chunks, and a proxy that has taken `Expect` away has had it all.
+        // The SDK cannot rewind a body in chunks, and nothing shows that it has yet to send it.
         let is_streamed = headers::text(headers, "x-amz-content-sha256")
             .is_some_and(|it| it.starts_with("STREAMING-"));
-        let is_sent = is_streamed && !headers.contains_key("expect");
+        let agent = Agent::of(headers);
         Self {
             digest: digest.chain_update(lines.join(&b'\n')).finalize().into(),
             is_retry,
             query,
             ticket,
-            goes_once: is_sent || Agent::of(headers).hides_retries(),
+            may_hide_retry: agent.hides_retries(),
+            is_direct: is_streamed || !agent.follows_redirects(),
             signed_at: signed::date(headers).map_or(0, |it| it.unix_timestamp()),
         }
     }
 
-    /// Fails with a redirect, unless the request has a ticket. A write that `needs_own_result`, such as one
+    /// Keeps it apart from requests with the same head, and a body with another ETag.
+    pub(crate) fn note_body(&mut self, etag: &str) {
+        self.digest = Md5::new_with_prefix(self.digest).chain_update(etag).finalize().into();
+    }
+
+    /// Fails with a redirect, unless the request has a ticket or is direct. A write that `needs_own_result`, such as one
     /// with a condition, shares no key: two calls that raced could both be told of success.
     pub(crate) async fn admit(
         &self,
@@ -118,65 +132,136 @@ impl SharedId {
         receipts: Receipts<'_>,
         needs_own_result: bool,
     ) -> S3Result<Call> {
-        let (ticket, was_sent) = match self.given(key)? {
-            Some(ticket) => {
-                let seen = self.mark(&format!("sent {}", ticket.number));
-                (ticket, receipts.differs(seen, unique(rand::random())).await.map_err(in_doubt)?)
-            }
-            None => {
-                let issued = self.issue(receipts, needs_own_result).await;
-                let ticket = issued.map_err(|it| if self.is_retry { in_doubt(it) } else { it })?;
-                if !self.goes_once {
-                    return Err(self.redirect(key, ticket));
-                }
-                (ticket, false)
-            }
+        let call = |ticket: Ticket, was_sent, is_twin| {
+            let is_ambiguous = is_twin || ticket.kind == Kind::Retry;
+            Call { id: self.id_of(ticket), may_be_repeat: was_sent || is_ambiguous, is_ambiguous }
         };
-        let is_ambiguous = ticket.kind == Kind::Retry;
-        Ok(Call { id: self.id_of(ticket), may_be_repeat: was_sent || is_ambiguous, is_ambiguous })
-    }
-
-    async fn issue(&self, receipts: Receipts<'_>, needs_own_result: bool) -> S3Result<Ticket> {
-        // With no redirect, a first attempt can take effect though it comes after its retry. Each leaves its
-        // mark before it looks for the other's. They were signed within one period of each other.
-        let period = self.signed_at / MAX_SKEW.whole_seconds();
-        let retry_in = |period| self.mark(&format!("retry {period}"));
-        if self.goes_once && self.is_retry {
-            for near in period - 1..=period + 1 {
-                receipts.differs(retry_in(near), unique(0)).await?;
-            }
+        if let Some(ticket) = self.given(key)? {
+            let was_sent = receipts.differs(self.sent(ticket), unique(rand::random())).await;
+            return Ok(call(ticket, was_sent.map_err(in_doubt)?, false));
         }
         let ticket = self.new_ticket();
-        let several = |era| self.mark(&format!("several {era}"));
-        if !self.is_retry {
-            if self.is_first(receipts, ticket).await? {
-                return Ok(if needs_own_result {
-                    ticket
-                } else {
-                    Ticket { kind: Kind::First, ..ticket }
-                });
-            }
-            receipts.differs(several(ticket.era), unique(0)).await?;
-            let is_late = self.goes_once && receipts.has(retry_in(period)).await?;
-            return if is_late { Err(ambiguous()) } else { Ok(ticket) };
+        // A missing bucket must stop a twin that is still on its way, too.
+        let is_twin = self.is_direct
+            && !self.may_be_retry()
+            && receipts
+                .differs(self.sent(ticket).keeping_refusal(), unique(rand::random()))
+                .await?;
+        let issued = match self.may_be_retry() {
+            true => self.issue_to_retry(receipts, ticket, needs_own_result).await,
+            false => self.issue(receipts, (ticket, is_twin), needs_own_result).await,
+        };
+        let ticket =
+            issued.map_err(|it| if self.is_retry || is_twin { in_doubt(it) } else { it })?;
+        if self.is_direct {
+            Ok(call(ticket, false, is_twin))
+        } else {
+            Err(self.redirect(key, ticket))
         }
-        let mut eras = Vec::new();
-        for era in ticket.era - 1..=ticket.era + 1 {
-            eras.extend(receipts.has(self.first_of(era)).await?.then_some(era));
+    }
+
+    async fn issue(
+        &self,
+        receipts: Receipts<'_>,
+        (ticket, is_twin): (Ticket, bool),
+        needs_own_result: bool,
+    ) -> S3Result<Ticket> {
+        let is_first = self.is_first(receipts, ticket).await?;
+        if is_twin || !is_first {
+            receipts.differs(self.several_in(ticket.era), unique(0)).await?;
         }
-        match eras[..] {
-            [] if self.is_first(receipts, ticket).await? => {
-                Ok(if needs_own_result { ticket } else { Ticket { kind: Kind::First, ..ticket } })
-            }
-            [era] if !needs_own_result && !receipts.has(several(era)).await? => {
-                Ok(Ticket { kind: Kind::Retry, era, ..ticket })
-            }
-            _ => Err(ambiguous()),
+        if is_twin && needs_own_result || self.is_direct && self.is_overtaken(receipts).await? {
+            return Err(ambiguous());
         }
+        Ok(if is_first && !needs_own_result {
+            Ticket { kind: Kind::First, ..ticket }
+        } else {
+            ticket
+        })
+    }
+
+    async fn issue_to_retry(
+        &self,
+        receipts: Receipts<'_>,
+        ticket: Ticket,
+        needs_own_result: bool,
+    ) -> S3Result<Ticket> {
+        let to_share = async || {
+            let mut eras = Vec::new();
+            for era in ticket.era - 1..=ticket.era + 1 {
+                eras.extend(receipts.has(self.first_of(era)).await?.then_some(era));
+            }
+            match eras[..] {
+                [] => Ok(None),
+                [era] if !needs_own_result && !receipts.has(self.several_in(era)).await? => {
+                    Ok(Some(Ticket { kind: Kind::Retry, era, ..ticket }))
+                }
+                _ => Err(ambiguous()),
+            }
+        };
+        if self.is_direct && self.is_retry {
+            // One that is refused has no effect, and so need not stop any first attempt.
+            to_share().await?;
+            self.overtake(receipts).await?;
+        }
+        if let Some(shared) = to_share().await? {
+            Ok(shared)
+        } else if self.is_first(receipts, ticket).await? {
+            Ok(if needs_own_result { ticket } else { Ticket { kind: Kind::First, ..ticket } })
+        } else {
+            // Its first attempt may have come at the same moment.
+            to_share().await?.ok_or_else(ambiguous)
+        }
+    }
+
+    /// A direct first attempt can come after its retry. Each leaves its mark before it looks for the other's. A
+    /// retry marks its minute, and the periods near it, which spare most first attempts the search.
+    async fn overtake(&self, receipts: Receipts<'_>) -> S3Result<()> {
+        let period = self.signed_at / MAX_SKEW.whole_seconds();
+        let periods = (period - 2..=period + 1).map(|it| self.retry_near(it));
+        for mark in periods.chain([self.retry_in(self.signed_at / 60)]) {
+            receipts.differs(mark, unique(0)).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a retry that may be this attempt's has come before it. Both are signed within the skew of now.
+    async fn is_overtaken(&self, receipts: Receipts<'_>) -> S3Result<bool> {
+        let (at, skew) = (self.signed_at, MAX_SKEW.whole_seconds());
+        if receipts.has(self.retry_near(at / skew)).await? {
+            for minute in (at - CLOCK_STEP) / 60..=(at + 2 * skew) / 60 {
+                if receipts.has(self.retry_in(minute)).await? {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    fn may_be_retry(&self) -> bool {
+        self.is_retry || self.may_hide_retry
     }
 
     fn new_ticket(&self) -> Ticket {
-        Ticket { kind: Kind::Own, number: rand::random(), era: self.signed_at / ERA }
+        let is_dated = self.is_direct && !self.may_be_retry();
+        let number = if is_dated { self.signed_at.cast_unsigned() } else { rand::random() };
+        Ticket { kind: Kind::Own, number, era: self.signed_at / ERA }
+    }
+
+    fn sent(&self, ticket: Ticket) -> Key {
+        self.mark(&format!("sent {}", ticket.number))
+    }
+
+    fn several_in(&self, era: i64) -> Key {
+        self.mark(&format!("several {era}"))
+    }
+
+    fn retry_near(&self, period: i64) -> Key {
+        self.mark(&format!("retry {period}"))
+    }
+
+    fn retry_in(&self, minute: i64) -> Key {
+        self.mark(&format!("retry in {minute}"))
     }
 
     fn first_of(&self, era: i64) -> Key {
@@ -202,21 +287,21 @@ impl SharedId {
     ) -> S3Result<()> {
         let ticket = match self.given(key)? {
             Some(ticket) => ticket,
-            None if self.goes_once => self.new_ticket(),
+            None if self.is_direct => self.new_ticket(),
             None => return Err(self.redirect(key, self.new_ticket())),
         };
         let key_of = |kind| Key::new(self.id_of(Ticket { kind, ..ticket })).passing().unused();
         let first = create(key_of(Kind::First)).await;
         if first.as_ref().is_err_and(|it| *it.code() != S3ErrorCode::BucketAlreadyOwnedByYou) {
             return first;
-        } else if self.is_retry {
-            let found = receipts.client.bucket_settings(receipts.at.0).await;
-            return if found.is_ok() { first } else { Err(ambiguous()) };
         }
-        match self.is_first(receipts, ticket).await.map_err(in_doubt)? {
-            true => first,
-            false => create(key_of(Kind::Own)).await,
-        }
+        let is_another =
+            !self.may_be_retry() && !self.is_first(receipts, ticket).await.map_err(in_doubt)?;
+        let result = if is_another { create(key_of(Kind::Own)).await } else { first };
+        // That may be the result of another call, whose bucket has been deleted since.
+        let is_gone = (self.is_retry || self.is_direct)
+            && receipts.client.bucket_settings(receipts.at.0).await.is_err();
+        if is_gone { Err(ambiguous()) } else { result }
     }
 
     fn id_of(&self, ticket: Ticket) -> Bytes {

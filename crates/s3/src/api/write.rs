@@ -31,14 +31,19 @@ pub(super) async fn put_object(
     mut request: S3Request<PutObjectInput>,
 ) -> S3Result<S3Response<PutObjectOutput>> {
     let posted = (request.method == Method::POST).then(|| form::admit(&mut request)).transpose()?;
+    let content = (request.input.body.take(), request.input.content_length);
     let input = &request.input;
     let mut metadata = metadata_in(&request, &input.metadata)?;
     let (at, condition) = ((&*input.bucket, &*input.key), conditions::for_write(&request.headers)?);
-    let mut caller = caller.writing((Verb::Write, at), condition.is_some()).await?;
-    let mut saved_etag = None;
-    if let Some((attempt, etag)) = caller.attempt.past_result(&caller.client, at).await {
-        (caller.attempt, saved_etag) = (attempt, Some(etag));
+    let claims = Claims::new(&request, checksum_in!(input)?)?;
+    let (mut body, mut caller) = (Body::received(&request, content, claims)?, caller.clone());
+    if let Some(shared) = caller.attempt.shared.as_mut().filter(|it| it.is_direct)
+        && Box::pin(body.read_if_short()).await?
+    {
+        shared.note_body(&body.etag());
     }
+    let mut caller = caller.writing((Verb::Write, at), condition.is_some()).await?;
+    let saved_etags = caller.attempt.pass_results(&caller.client, at).await;
     let caller = &caller;
     let key = check_acl_unless_replayed(caller, at, &request).await?;
     let retention = retention::asked(caller, at, &request).await?;
@@ -46,10 +51,7 @@ pub(super) async fn put_object(
     if by_prefix_url.is_some() {
         apply_rules_of_prefix_urls(&request, &mut metadata.content_type)?;
     }
-    let claims = Claims::new(&request, checksum_in!(request.input)?)?;
-    let content = (request.input.body.take(), request.input.content_length);
-    let mut body =
-        Body::received(&request, content, claims)?.by_url(by_prefix_url, &request.input.key);
+    let mut body = body.by_url(by_prefix_url, &request.input.key);
     let PutObjectInput { bucket, key: name, .. } = request.input;
     let turn = body.url.as_mut().and_then(|it| it.overwrite.take()).map(|mut overwrite| {
         overwrite.is_never_refused = condition.is_some() || caller.attempt.may_be_repeat;
@@ -67,11 +69,11 @@ pub(super) async fn put_object(
         ..Default::default()
     };
     body.held_back.extend((!body.has_size()).then(|| EMPTY_ETAG.into()));
-    body.held_back.extend(saved_etag.clone());
+    body.held_back.extend(saved_etags.clone());
     let at = (&*bucket, &*name);
     let mut result = save(caller, at, (&mut body, turn.as_ref()), options.clone()).await;
     let etag = body.is_whole().then(|| body.etag());
-    if body.is_held_back() && etag == saved_etag {
+    if body.is_held_back() && saved_etags.contains(&body.etag()) {
         // What is answered is what `find` shows.
         result = Ok(ObjectInfo::default());
     } else if body.is_held_back() {
