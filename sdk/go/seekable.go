@@ -37,10 +37,20 @@ func newSeekable(body io.Reader, memory *budget.Budget) *seekable {
 		return nil
 	}
 	end, err := file.Seek(0, io.SeekEnd)
-	if err != nil {
+	if err != nil || end == origin && !moves(file, origin) {
 		return nil
 	}
 	return &seekable{file: file, memory: memory, origin: origin, length: uint64(max(end-origin, 0)), watched: watched}
+}
+
+// moves tells an empty file from a stream whose Seek succeeds and does nothing, as a tape's does, or
+// that of a pipe in AWS's ReadSeekCloser.
+func moves(file io.Seeker, origin int64) bool {
+	if _, err := file.Seek(origin+1, io.SeekStart); err != nil {
+		return false
+	}
+	at, err := file.Seek(0, io.SeekCurrent)
+	return err != nil || at != origin
 }
 
 func (s *seekable) rereadable() bool { return true }

@@ -111,3 +111,29 @@ func TestP2cAnEditThatMovesNoTimeIsNotSaved(t *testing.T) {
 		}
 	}
 }
+
+// idleSeeker is a stream whose Seek succeeds, and does nothing.
+type idleSeeker struct{ io.Reader }
+
+func (idleSeeker) Seek(int64, int) (int64, error) { return 0, nil }
+
+func TestP2cAStreamThatOnlySeemsToSeekIsSavedWhole(t *testing.T) {
+	s := newStore(t)
+	for _, size := range []int{0, 100, 1 << 20} {
+		data := random(size)
+		must(s.Put(t.Context(), s.bucket, "a", idleSeeker{bytes.NewReader(data)}, nil))
+		s.expect("a", data)
+	}
+}
+
+func TestAWriterKeepsTheAttributesThatItWasCreatedWith(t *testing.T) {
+	s := newStore(t)
+	options := &keelhaul.PutOptions{Metadata: keelhaul.Metadata{Attributes: map[string]string{"height": "360"}}}
+	writer := s.Create(t.Context(), s.bucket, "a", options)
+	options.Attributes["height"] = "1080"
+	must(writer.Write([]byte("frames")))
+	must(0, writer.Close())
+	if height := must(s.Stat(t.Context(), s.bucket, "a", nil)).Attributes["height"]; height != "360" {
+		t.Errorf("its height is %s", height)
+	}
+}

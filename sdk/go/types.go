@@ -3,6 +3,7 @@ package keelhaul
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
@@ -118,7 +119,7 @@ func keyFrom(wire *pb.IdempotencyKey) Key {
 }
 
 func (m Metadata) wire() *pb.Metadata {
-	return &pb.Metadata{ContentType: m.ContentType, Attributes: m.Attributes}
+	return &pb.Metadata{ContentType: m.ContentType, Attributes: maps.Clone(m.Attributes)} // a writer outlives its call
 }
 
 func infoFrom(wire *pb.ObjectInfo) ObjectInfo {

@@ -267,6 +267,8 @@ pub enum WarningKind {
     QuotaReached,
     /// New uploads get a narrower code than the cluster once had, or none.
     NarrowerCoding,
+    /// A domain's machines are too unequal for each to keep only one piece of a chunk.
+    LopsidedDomain,
     /// The reporting keeper's config gives clients no time for something.
     ZeroTime,
     /// A shard lacks writes that a storage node has heard of, and which may have been confirmed.

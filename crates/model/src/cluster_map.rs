@@ -70,7 +70,7 @@ impl Message for ClusterMap {
             20..=22 | 65 | 70 | 80..=82 | 110 => {
                 self.policy.merge_field(tag, wire_type, buf, context)
             }
-            11 | 15 | 16 | 18 | 19 | 23..=26 | 32 | 50 | 57 | 60 | 61 | 71 | 97 => {
+            11 | 15 | 16 | 18 | 19 | 23..=26 | 32 | 50 | 57 | 60 | 61 | 71 | 72 | 97 => {
                 self.keeper.merge_field(tag, wire_type, buf, context)
             }
             _ => self.topology.merge_field(tag, wire_type, buf, context),

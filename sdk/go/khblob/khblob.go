@@ -227,17 +227,12 @@ func pin(opts *driver.ReaderOptions, version uint64) {
 	}
 }
 
-type reader struct {
-	*keelhaul.Reader
-	leave func()
-}
-
-func (r reader) Attributes() *driver.ReaderAttributes {
+func (r *reader) Attributes() *driver.ReaderAttributes {
 	info := r.Info()
 	return &driver.ReaderAttributes{ContentType: info.ContentType, ModTime: info.Modified, Size: info.Size}
 }
 
-func (r reader) As(target any) bool { return expose(r.Info())(target) }
+func (r *reader) As(target any) bool { return expose(r.Info())(target) }
 
 func (b *bucket) NewTypedWriter(ctx context.Context, key, contentType string, opts *driver.WriterOptions) (driver.Writer, error) {
 	if key == "" {

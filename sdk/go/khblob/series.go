@@ -3,38 +3,79 @@ package khblob
 import (
 	"context"
 	"sync"
+	"time"
 
 	"gocloud.dev/blob/driver"
 
 	keelhaul "github.com/keelhaul/keelhaul/sdk/go"
 )
 
+// Most readers are closed as soon as they have been read, and so need no keeper.
+const keepAfter = 500 * time.Millisecond
+
 // A series is the readers of ours that one of the CDK's uses in turn. After a seek it opens the next, and
 // then closes the last.
 type series struct {
+	mu   sync.Mutex
 	open int
-	// keeper is never read. It keeps the version, since none of the others may last long enough to.
+	// keeper is never read. It keeps the version, since the others do so only until their last byte.
 	keeper *keelhaul.Reader
 }
 
-func (b *bucket) join(ctx context.Context, key string, opts *driver.ReaderOptions, r *keelhaul.Reader) reader {
+// keep gives the series a keeper, unless it has one or has ended. If that fails, the next seek tries again.
+func (s *series) keep(get func() (*keelhaul.Reader, error)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open > 0 && s.keeper == nil {
+		s.keeper, _ = get()
+	}
+}
+
+// add changes the count of its open readers, and returns that.
+func (s *series) add(readers int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.open += readers; s.open == 0 && s.keeper != nil {
+		s.keeper.Close()
+	}
+	return s.open
+}
+
+type reader struct {
+	*keelhaul.Reader
+	left   int64
+	atEnd  func()
+	finish func()
+}
+
+func (b *bucket) join(ctx context.Context, key string, opts *driver.ReaderOptions, r *keelhaul.Reader) *reader {
 	found, _ := b.open.LoadOrStore(opts, new(series))
 	s := found.(*series)
-	if s.open++; s.open > 1 && s.keeper == nil {
-		// If this fails, the next seek tries again.
-		s.keeper, _ = b.client.Get(ctx, b.name, key, &keelhaul.GetOptions{Version: r.Info().Version, Range: keelhaul.Last(1)})
+	keep := func() {
+		s.keep(func() (*keelhaul.Reader, error) {
+			return b.client.Get(ctx, b.name, key, &keelhaul.GetOptions{Version: r.Info().Version, Range: keelhaul.Last(1)})
+		})
 	}
-	return reader{r, sync.OnceFunc(func() {
-		if s.open--; s.open == 0 {
+	if s.add(1) > 1 {
+		keep()
+	}
+	start, end := r.Range()
+	return &reader{r, end - start, sync.OnceFunc(func() { time.AfterFunc(keepAfter, keep) }), sync.OnceFunc(func() {
+		if s.add(-1) == 0 {
 			b.open.Delete(opts)
-			if s.keeper != nil {
-				s.keeper.Close()
-			}
 		}
 	})}
 }
 
-func (r reader) Close() error {
-	r.leave()
+func (r *reader) Read(p []byte) (int, error) {
+	n, err := r.Reader.Read(p)
+	if r.left -= int64(n); r.left == 0 {
+		r.atEnd()
+	}
+	return n, err
+}
+
+func (r *reader) Close() error {
+	r.finish()
 	return r.Reader.Close()
 }

@@ -49,6 +49,18 @@ func TestTheTransfersOfTheSharedTable(t *testing.T) {
 }
 
 func TestP4dAReaderThatKeepsSeekingHasAStandIn(t *testing.T) {
+	expectStandIn(t, func(r *blob.Reader) {
+		must(r.Seek(1, io.SeekStart))
+		must(r.Read(make([]byte, 1)))
+	})
+}
+
+func TestP4dAReaderThatHasReachedItsEndHasAStandIn(t *testing.T) {
+	expectStandIn(t, func(r *blob.Reader) { must(io.ReadAll(r)) })
+}
+
+// expectStandIn does step again and again, until something keeps the reader's version.
+func expectStandIn(t *testing.T, step func(*blob.Reader)) {
 	h := newHarness(t)
 	var hasStandIn atomic.Bool
 	config := must(keelhaul.LoadConfig(""))
@@ -70,7 +82,6 @@ func TestP4dAReaderThatKeepsSeekingHasAStandIn(t *testing.T) {
 		if time.Since(began) > 2*time.Minute {
 			t.Fatal("nothing keeps its version")
 		}
-		must(r.Seek(1, io.SeekStart))
-		must(r.Read(make([]byte, 1)))
+		step(r)
 	}
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::stream::{BoxStream, ReadyChunks};
+use futures::stream::{self, BoxStream};
 use keelhaul_client::{
     self as client, KeepOld, ObjectInfo, UndoOptions, UndoOutcome, UndoTo, Undone, VersionEntry,
     VersionOptions,
@@ -96,7 +96,7 @@ fn brief(object: &ObjectInfo) -> (u64, u64, u64, u64) {
     (object.version, object.size, object.checksum, object.modified_ms)
 }
 
-type Steps = ReadyChunks<BoxStream<'static, client::Result<Undone>>>;
+type Steps = BoxStream<'static, client::Result<Vec<Undone>>>;
 
 /// An undo in progress.
 #[pyclass(module = "keelhaul._native")]
@@ -125,7 +125,8 @@ impl Undo {
         };
         let (client, url) = (client.pool(py)?, at.url());
         let options = UndoOptions { name: at.1, recursive: prefix, to, dry_run };
-        let steps = || client.undo(&at.0, options).boxed().ready_chunks(MAX_STEPS);
+        let steps =
+            || client.undo(&at.0, options).ready_chunks(MAX_STEPS).flat_map(before_errors).boxed();
         Ok(Self { steps: Local::new(py, || Ok(Arc::new(Mutex::new(steps()))))?, url })
     }
 
@@ -133,17 +134,22 @@ impl Undo {
     fn next(&mut self, py: Python) -> PyResult<Call> {
         let steps = self.steps.get()?.clone();
         Call::spawned(py, self.url.clone(), async move {
-            let steps = steps.lock().await.next().await.unwrap_or_default();
-            Ok(steps
-                .into_iter()
-                .map(|step| step.map(describe))
-                .collect::<client::Result<Vec<_>>>()?)
+            let steps = steps.lock().await.next().await.transpose()?.unwrap_or_default();
+            Ok(Vec::from_iter(steps.into_iter().map(describe)))
         })
     }
 
     fn close(&mut self) {
         self.steps.close();
     }
+}
+
+/// What has been done must be told, though an error has come with it.
+fn before_errors(steps: Vec<client::Result<Undone>>) -> Steps {
+    let (done, errors): (Vec<_>, Vec<_>) = steps.into_iter().partition(Result::is_ok);
+    let done = (!done.is_empty()).then(|| done.into_iter().collect());
+    stream::iter(done.into_iter().chain(errors.into_iter().filter_map(Result::err).map(Err)))
+        .boxed()
 }
 
 fn describe(step: Undone) -> (String, u64, u64, &'static str) {

@@ -93,3 +93,22 @@ def test_what_is_unclear_is_refused(client, old):
         client.keep_old(old[0], True)
     with pytest.raises(TypeError):
         client.set_metadata(*old, remove_attributes="qc")
+
+
+def test_an_undo_that_spares_a_name_reports_all_that_it_has_put_back(client, bucket):
+    client.keep_old(bucket, "forever")
+    names = [f"show/{n:02}" for n in range(20)]
+    for name in names:
+        client.put(bucket, name, b"good")
+    how = {"prefix": True, "since": moment()}
+    for _ in range(2):
+        for name in names[1:]:
+            client.delete(bucket, name)
+        client.put(bucket, names[0], b"other")
+        seen = []
+        try:
+            client.undo(bucket, "show/", progress=seen.append, **how)
+        except keelhaul.ConditionFailed:
+            assert sorted(it.name for it in seen) == names[1:]
+            return
+    pytest.fail("the second undo spared nothing")

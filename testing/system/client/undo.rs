@@ -194,3 +194,34 @@ fn o_137_a_repeated_undo_spares_what_was_written_over_its_work_and_says_so() {
     shell.ok(&format!("undo -r kh://farm --since {afterwards}"));
     assert_eq!(texts(), ["good", "good"]);
 }
+
+#[test]
+fn o_137_a_set_that_changes_nothing_does_not_pass_for_an_undo() {
+    let shell = keeping();
+    put(&shell, "a", "good");
+    let undo = format!("undo -r kh://farm --since {}", moment());
+    shell.ok("set kh://farm/a --attribute text=good");
+    put(&shell, "a", "bad");
+    shell.ok(&undo);
+    assert_eq!(shell.ok("cat kh://farm/a"), "good");
+    put(&shell, "a", "newer");
+    shell.ok("set kh://farm/a --attribute text=newer");
+    shell.fails(&undo, 4, "put back before");
+    assert_eq!(shell.ok("cat kh://farm/a"), "newer");
+}
+
+#[test]
+fn o_137_a_folder_is_put_back_though_the_object_of_its_name_is_spared() {
+    let shell = keeping();
+    let put_both = |text| ["show", "show/a"].map(|name| put(&shell, name, text));
+    put_both("good");
+    let then = moment();
+    put(&shell, "show", "bad");
+    shell.ok(&format!("undo kh://farm/show --since {then}"));
+    put_both("newer");
+    shell.fails(&format!("undo -r kh://farm/show --since {then}"), 4, "put back before");
+    assert_eq!(
+        ["show", "show/a"].map(|it| shell.ok(&format!("cat kh://farm/{it}"))),
+        ["newer", "good"]
+    );
+}

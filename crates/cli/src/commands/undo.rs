@@ -127,7 +127,7 @@ async fn undo(
     };
     // Lines are printed together, since the bar is drawn again after each print.
     let mut batches = pin!(url.covered(client, args.recursive, undo).ready_chunks(1000));
-    let mut tally = Tally::default();
+    let (mut tally, mut spared) = (Tally::default(), Ok(()));
     while let Some(steps) = batches.next().await {
         let (steps, errors): (Vec<_>, Vec<_>) = steps.into_iter().partition(Result::is_ok);
         let steps: Vec<Undone> = steps.into_iter().flatten().collect();
@@ -139,9 +139,15 @@ async fn undo(
         if let Some(last) = steps.last() {
             bar.set_message(output::printable(&last.name).to_string());
         }
-        errors.into_iter().try_for_each(|error| error.map(drop))?;
+        for error in errors.into_iter().filter_map(Result::err) {
+            // That is the verdict on the name itself, or on its folder, and the other must still be done.
+            if error.kind() != ErrorKind::ConditionFailed {
+                return Err(error.into());
+            }
+            spared = spared.and(Err(error));
+        }
     }
-    Ok(tally)
+    Ok(spared.map(|()| tally)?)
 }
 
 impl Tally {

@@ -25,3 +25,4 @@ pub(crate) use moves::{Stall, Stranded, begin_moves, stranded};
 pub(crate) use node_state::NodeState;
 pub(crate) use pools::bulk_census;
 pub(crate) use schemes::{SCHEMES, narrowing, offer_to_share, scheme_for};
+pub(crate) use spread::lopsided_domain;

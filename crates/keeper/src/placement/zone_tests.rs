@@ -7,7 +7,7 @@ use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use keelhaul_model::{GroupId, NodeId};
 
 use super::tests::{begin_moves, choose_scheme, only, settle};
-use super::{NodeState, first_map, narrowing, offer_to_share, recovered_map};
+use super::{NodeState, first_map, lopsided_domain, narrowing, offer_to_share, recovered_map};
 use crate::domains::Domains;
 use crate::roster::tests::zones;
 use crate::{Class, Roster};
@@ -128,6 +128,7 @@ fn a_machine_with_most_of_its_zones_disks_gets_its_share() {
     for node in roster.storage.values_mut().skip(9) {
         node.address = format!("large-{}:1", node.domain);
     }
+    assert!(lopsided_domain(&founded(&roster)).is_some());
     let columns = coded_columns(&founded(&roster));
     assert!(columns.iter().all(|it| it.abs_diff(24) <= 2), "{columns:?}");
 }
@@ -177,4 +178,15 @@ fn a_backup_from_before_the_change_gets_the_groups_that_the_nodes_name() {
     recovered_map(&mut map, &roster, &BTreeMap::<_, Scheme>::from([(last, Rs5Plus4)])).unwrap();
     choose_scheme(&mut map, true, |_| NodeState::Fit);
     assert_eq!((map.scheme(), most_together(&map)), (Rs5Plus4, [3, 1]));
+}
+
+#[test]
+fn p1_h_machines_that_differ_by_a_disk_keep_one_piece_each() {
+    for disks in 2..=4 {
+        let mut roster = zones(3, 3, disks);
+        roster.storage.pop_first();
+        let mut map = founded(&roster);
+        settle(&mut map, |_| NodeState::Fit);
+        assert_eq!((most_together(&map), lopsided_domain(&map)), ([3, 1], None), "{disks}");
+    }
 }

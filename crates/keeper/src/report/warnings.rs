@@ -27,6 +27,7 @@ pub(super) fn all(
         ));
     }
     warnings.extend(of_coding(&survey.map).filter(|_| config.erasure_coding));
+    warnings.extend(of_machines(&survey.map));
     warnings.extend(of_times(config));
     warnings
 }
@@ -60,6 +61,15 @@ fn of_coding(map: &ClusterMap) -> Option<Warning> {
     let best = placement::SCHEMES.into_iter().find(has_groups)?;
     let message = placement::narrowing(best, map.scheme(), map.policy.pieces_share_domains)?;
     Some(Warning { kind: WarningKind::NarrowerCoding, node: None, message })
+}
+
+fn of_machines(map: &ClusterMap) -> Option<Warning> {
+    let message = format!(
+        "the machines of {} differ so much in their disks that one keeps several pieces of a chunk, \
+         and its loss may not be survived beside that of another domain; give the small ones more disks",
+        placement::lopsided_domain(map)?
+    );
+    Some(Warning { kind: WarningKind::LopsidedDomain, node: None, message })
 }
 
 /// No time makes the cluster unsafe, so none is refused. But these leave clients no time at all.

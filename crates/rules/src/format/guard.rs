@@ -56,6 +56,9 @@ pub struct Guard {
     /// No alias whose receipt has been purged was higher.
     #[prost(uint64, tag = "12")]
     pub alias_floor: u64,
+    /// Nor had any purged tombstone a later date, unless that was still to come.
+    #[prost(uint64, tag = "13")]
+    pub former_ms: u64,
     /// Set if the catalog has been restored from a backup.
     #[prost(message, optional, tag = "20")]
     pub restored: Option<Restored>,

@@ -371,7 +371,7 @@ pub struct Tombstone {
     pub stamp_ms: Stamp,
     #[prost(message, required, tag = "2")]
     pub version: Version,
-    /// The latest date of the name's versions, if the next could have that second too. Otherwise 0.
+    /// The latest date of the name's versions. The next may be given an earlier one.
     #[prost(uint64, tag = "3")]
     pub former_ms: u64,
 }

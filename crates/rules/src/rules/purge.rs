@@ -119,7 +119,10 @@ impl Purgeable {
                 };
                 *before_ms = Stamp(receipt.stamp_ms.0.saturating_add(1)).max(*before_ms);
             }
-            Self::Tombstone(tombstone) => guard.floor = guard.floor.max(tombstone.version),
+            Self::Tombstone(tombstone) => {
+                guard.floor = guard.floor.max(tombstone.version);
+                guard.former_ms = guard.former_ms.max(tombstone.former_ms.min(wall_ms));
+            }
             Self::Fence(fence) if fence.brief => {}
             Self::Fence(fence) => {
                 guard.expired_uploads.insert(fence.started_ms, wall_ms);

@@ -39,7 +39,7 @@ pub(super) fn set(
             None if edit.version_id.is_some() => return Ok(Err(Outcome::VersionGone)),
             _ => return Ok(Err(Outcome::NotFound)),
         };
-    let mut info = match edited(versions, &source.record.info, edit, view) {
+    let mut info = match edited(versions, &source, edit, view) {
         Ok(info) => info,
         Err(outcome) => return Ok(Err(outcome)),
     };
@@ -88,13 +88,16 @@ pub(super) fn set(
     Ok(Ok(ObjectInfo { copied_from, ..new.info }))
 }
 
-/// What `edit` makes of `old`, but for its number.
+/// What `edit` makes of `source`, but for its number.
 fn edited(
     versions: Versions<'_>,
-    old: &ObjectInfo,
+    source: &Kept,
     edit: &Edit,
     view: &View<'_>,
 ) -> Decision<ObjectInfo> {
+    let old = &source.record.info;
+    // A set of the current version puts nothing back, and must not pass for an undo.
+    let origin = if source.replaced.is_some() { old.id() } else { old.restored_from };
     let before = old.metadata.clone().unwrap_or_default();
     let metadata =
         edited_metadata(if edit.clear { Metadata::default() } else { before.clone() }, edit);
@@ -111,7 +114,7 @@ fn edited(
             versioned: versions.are_kept(),
             retention_ms: versions.retention_ms(),
             retain_until_ms: 0,
-            restored_from: if is_same && info.tag == old.tag { old.id() } else { 0 },
+            restored_from: if is_same && info.tag == old.tag { origin } else { 0 },
             ..info
         };
     }

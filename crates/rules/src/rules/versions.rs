@@ -73,8 +73,8 @@ impl Versions<'_> {
         let Some(latest) = self.latest(view, object)? else {
             let key = self.at.tombstone();
             let tombstone = view.get::<Tombstone>(&key)?.inspect(|_| view.remove(key));
-            let (last, former_ms) =
-                tombstone.map_or((view.guard.floor, 0), |it| (it.version, it.former_ms));
+            let (last, former_ms) = tombstone
+                .map_or((view.guard.floor, view.guard.former_ms), |it| (it.version, it.former_ms));
             return Ok((last.next(), former_ms));
         };
         let (version, former_ms) = (Version(latest.record.info.version), latest.last_date_ms());
@@ -161,8 +161,7 @@ impl Versions<'_> {
         self.bury_dated(view, version, view.sent_ms);
     }
 
-    fn bury_dated(self, view: &mut View<'_>, version: u64, date_ms: u64) {
-        let former_ms = if date_ms / 1000 >= view.sent_ms / 1000 { date_ms } else { 0 };
+    fn bury_dated(self, view: &mut View<'_>, version: u64, former_ms: u64) {
         let tombstone =
             Tombstone { stamp_ms: view.stamp_ms(), version: Version(version), former_ms };
         view.put(self.at.tombstone(), &tombstone);

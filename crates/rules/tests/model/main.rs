@@ -21,6 +21,7 @@ use keelhaul_rules::{Error, format};
 
 use proptest::prelude::*;
 
+mod dates;
 mod terms;
 mod versions;
 
@@ -33,6 +34,8 @@ struct Shard {
     rows: BTreeMap<Bytes, Bytes>,
     now_ms: u64,
     is_full: bool,
+    /// How long ago the next commands were sent, by their senders' clocks.
+    lag_ms: u64,
 }
 
 impl Keys for Shard {
@@ -50,7 +53,7 @@ impl Shard {
             revoked_in: None,
             range: Bytes::new(),
             epoch: Epoch(0),
-            sent_ms: wall_ms,
+            sent_ms: wall_ms - self.lag_ms,
             action: Some(action),
         };
         let context = Context { clock, wall_ms, is_full: self.is_full, quota_bytes: None };

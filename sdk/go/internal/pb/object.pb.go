@@ -1318,7 +1318,7 @@ type ObjectInfo struct {
 	Versioned bool `protobuf:"varint,8,opt,name=versioned,proto3" json:"versioned,omitempty"`
 	// It cannot be removed for this long after it was written (O-136).
 	RetentionMs uint64 `protobuf:"varint,9,opt,name=retention_ms,json=retentionMs,proto3" json:"retention_ms,omitempty"`
-	// The id of the version that a Set made it from with no change, or 0.
+	// The id of the version that a Set put back with no change, or 0.
 	RestoredFrom uint64 `protobuf:"varint,10,opt,name=restored_from,json=restoredFrom,proto3" json:"restored_from,omitempty"`
 	// The date on which its retention ends, if a Retention has named one. It is only shown.
 	RetainUntilMs uint64 `protobuf:"varint,11,opt,name=retain_until_ms,json=retainUntilMs,proto3" json:"retain_until_ms,omitempty"`
@@ -3882,7 +3882,7 @@ type Copy struct {
 	// As `version_id` in Get.
 	SourceVersionId *uint64    `protobuf:"varint,12,opt,name=source_version_id,json=sourceVersionId,proto3,oneof" json:"source_version_id,omitempty"`
 	Retention       *Retention `protobuf:"bytes,13,opt,name=retention,proto3" json:"retention,omitempty"`
-	// Unless it is 0, the new version answers to this number too (O-139).
+	// Unless it is 0, the new version answers to this number too, if it is a fresh one (O-139).
 	Alias         uint64 `protobuf:"fixed64,14,opt,name=alias,proto3" json:"alias,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
