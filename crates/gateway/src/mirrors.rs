@@ -2,8 +2,10 @@
 
 use keelhaul_catalog::{BucketName, Shards};
 use keelhaul_model::checksum::crc32c;
+use keelhaul_model::mirror::Place;
 use keelhaul_model::object::configure_bucket::{Change, Document};
 use keelhaul_model::object::{BucketStanding, MirrorPlaces, PlacePage};
+use keelhaul_node::token::Verb;
 use prost::Message;
 
 use crate::call::{Answer, Call};
@@ -24,9 +26,20 @@ pub(crate) async fn places(call: Call<'_>, request: MirrorPlaces) -> Answer {
         return send(call, PlacePage { places: vec![place], more: false }).await;
     }
     body::send_report(call, (&call.gateway.memory.settings, settings::WORKING_BYTES), async {
-        Ok(catalog.buckets().places(bucket, &start_after).await?.encode_to_vec())
+        let mut page = catalog.buckets().places(bucket, &start_after).await?;
+        if call.session.bucket(Verb::List, bucket.name, "").is_err() {
+            page.places.iter_mut().for_each(|it| it.content = without_names(&it.content));
+        }
+        Ok(page.encode_to_vec())
     })
     .await
+}
+
+/// A place has the name of the object that its comparison has reached.
+fn without_names(content: &[u8]) -> Vec<u8> {
+    let place = Place::decode(content).unwrap_or_default();
+    Place { compared_to: place.compared_to.as_ref().map(|_| String::new()), ..place }
+        .encode_to_vec()
 }
 
 pub(crate) async fn standing(

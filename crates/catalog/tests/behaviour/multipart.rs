@@ -346,3 +346,20 @@ async fn p2_f_the_notes_of_many_replaced_parts_share_one_reading_of_the_parts() 
     assert_eq!((counts.rows, counts.commits), (300, 3));
     assert!(gateway.notes().await.is_empty());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn o_138_an_upload_whose_retention_is_refused_is_told_so_at_its_first_attempt() {
+    let world = World::start().await;
+    let (gateway, key) = (world.gateway(), new_key());
+    let retention =
+        Some(keelhaul_model::object::Retention { until_ms: u64::MAX, left_ms: 1 }.into());
+    let create = CreateMultipart {
+        bucket: BUCKET.name.into(),
+        name: "a".into(),
+        retention,
+        ..Default::default()
+    };
+    let refused =
+        gateway.multiparts().create(BUCKET.tenant, &create, key, request("a", key).upload).await;
+    assert!(matches!(refused, Err(Error::Invalid(_))), "{refused:?}");
+}

@@ -73,3 +73,21 @@ async fn s_4_a_token_that_may_only_read_has_nothing_recorded() {
     assert_eq!(owner.page(absent).await, Err(ErrorKind::BucketNotFound));
     owner.page(undo).await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn s_4_a_place_shows_no_name_to_a_token_that_may_not_list() {
+    use keelhaul_model::mirror::Place;
+    use keelhaul_model::object::{MirrorPlace, MirrorPlaces, PlacePage};
+
+    let (cluster, owner) = Cluster::start(Plan::default()).await;
+    let at = |name: &str| Place { compared_to: Some(name.into()), began_ms: 7, ..<_>::default() };
+    let read = MirrorPlaces { bucket: BUCKET.into(), ..<_>::default() };
+    let save = Some(MirrorPlace { route: "a".into(), content: at("private/a").encode_to_vec() });
+    owner.page(Operation::MirrorPlaces(MirrorPlaces { save, ..read.clone() })).await.unwrap();
+    let grants = vec!["all:media/inbox/".parse().unwrap()];
+    let guest = cluster.connect(&Claims { grants, ..Claims::new(TENANT, "guest", HOUR) }).await;
+    for (peer, name) in [(owner, "private/a"), (guest, "")] {
+        let page = peer.page(Operation::MirrorPlaces(read.clone())).await.unwrap();
+        assert_eq!(PlacePage::decode(page).unwrap().places[0].content, at(name).encode_to_vec());
+    }
+}

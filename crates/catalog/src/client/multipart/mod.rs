@@ -151,6 +151,7 @@ impl Multiparts<'_> {
         match self.execute(bucket, &request.name, &key, create).await? {
             Reply::Created(id) => Ok(Some(keys::upload_bytes(id))),
             Reply::Declined(()) => Ok(None),
+            Reply::Decided(refusal) => refusal.answer(digest).map(|_| None),
             other => Err(other.unexpected()),
         }
     }
