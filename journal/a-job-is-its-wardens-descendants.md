@@ -34,6 +34,18 @@ process's, after the first has been given its error.
 A killed process that had only inherited a file used to spoil it only while it was empty. That saved `{ echo header; encoder; } > f` with no body, and
 failed a job for an empty log. Now it always counts, unless the signal is SIGPIPE and the process has written nothing.
 
+## What it costs in time
+
+Less than the noise of these runs. These are debug builds on a very busy machine, in turn: the median in seconds, and the worst.
+
+| | Before | After |
+|---|---|---|
+| A job that does nothing, 20 runs | 0.029 (0.093) | 0.030 (0.128) |
+| 500 small puts, 3 runs | 4.62 (7.51) | 4.15 (6.12) |
+| 500 small gets | 0.90 (1.39) | 1.09 (1.38) |
+| Writing 200 MiB | 2.26 (2.51) | 2.44 (2.52) |
+| Opening, writing and closing one draft 3,000 times | 2.55 (2.89) | 2.72 (3.23) |
+
 ## What it cannot know
 
 How a process ended that had no file open, unless it is the command. Linux tells only the parent, before 6.15. The guide says to wait for each encoder by its id.
