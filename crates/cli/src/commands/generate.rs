@@ -7,7 +7,7 @@ use keelhaul_admin::say;
 use keelhaul_model::units::Size;
 use keelhaul_node::{Role, config};
 
-use keelhaul_admin::deploy::kubernetes::{CLUSTER, CREATE, Manifests, Options};
+use keelhaul_admin::deploy::kubernetes::{CLAIMS, CLUSTER, CREATE, Manifests, Options};
 use keelhaul_admin::deploy::{self, Node, Setting, Shards, Topology};
 
 #[derive(clap::Args)]
@@ -139,6 +139,7 @@ pub(crate) fn run(args: &Args) -> anyhow::Result<()> {
 fn explain_pods(namespace: &str, out: &Path, has_new_shards: bool) {
     const OWN: &str = "app.kubernetes.io/name=keelhaul";
     say!("The files in {} hold the nodes' keys. Run", out.display());
+    say!("    kubectl apply --server-side -f {}", out.join(CLAIMS).display());
     if has_new_shards {
         let create = out.join(CREATE);
         say!("    kubectl apply --server-side -f {}    # only this once", create.display());

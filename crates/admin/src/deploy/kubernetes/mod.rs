@@ -1,7 +1,8 @@
 //! A topology as objects of Kubernetes.
 //!
 //! ```text
-//! OUT/create.json     the jobs that create new shards, with all that they need; there is none if no shard is new
+//! OUT/claims.json     the namespace and the disks, so that deleting another file's objects deletes no data
+//! OUT/create.json     the jobs that create new shards, with their secrets; there is none if no shard is new
 //! OUT/cluster.json    everything else
 //! ```
 //!
@@ -22,6 +23,8 @@ use serde_json::{Value, json};
 use self::pod::Pod;
 use super::{Node, Topology, node_dir};
 
+/// The file with the disks. Its name sorts first, as its namespace must when a whole folder is applied.
+pub const CLAIMS: &str = "claims.json";
 /// The file with the jobs.
 pub const CREATE: &str = "create.json";
 /// The file with the rest.
@@ -29,6 +32,9 @@ pub const CLUSTER: &str = "cluster.json";
 
 /// A StatefulSet's name is the start of a label's value, to which Kubernetes adds a hash.
 const LONGEST_NAME: usize = 52;
+
+/// The finalizer of every claim. Kubernetes frees no disk until an operator has removed it.
+const HOLDS_DATA: &str = "keelhaul/holds-data";
 
 /// The label of the pods that serve S3.
 const SERVES_S3: &str = "keelhaul/s3";
@@ -84,16 +90,17 @@ impl<'a> Manifests<'a> {
     /// Writes them into `out`, from what [`generate`](super::generate) has put in `dir`. `new_members` get jobs.
     pub fn write(&self, dir: &Path, out: &Path, new_members: &[&Node]) -> anyhow::Result<()> {
         let namespace = json!({ "apiVersion": "v1", "kind": "Namespace", "metadata": { "name": self.namespace } });
-        let (mut create, mut cluster) = (vec![namespace.clone()], vec![namespace]);
+        let (mut claims, mut create, mut cluster) = (vec![namespace], Vec::new(), Vec::new());
         for node in &self.topology.nodes {
             let pod = Pod { topology: self.topology, options: self.options, node };
-            let needs =
-                Vec::from_iter([self.secret(dir, node)?].into_iter().chain(self.claim(node)));
+            let secret = self.secret(dir, node)?;
+            claims.extend(self.claim(node));
             if new_members.iter().any(|it| it.name == node.name) {
-                create.extend(needs.iter().cloned().chain([self.job(&pod)]));
+                create.extend([secret.clone(), self.job(&pod)]);
             }
-            cluster.extend(needs.into_iter().chain([self.service(node), self.stateful_set(&pod)]));
+            cluster.extend([secret, self.service(node), self.stateful_set(&pod)]);
         }
+        write_list(&out.join(CLAIMS), claims)?;
         cluster.extend(self.budgets().chain(self.s3_service()));
         // Applied after a disk has been lost, it would make that pass for a new one.
         match new_members {
@@ -143,7 +150,9 @@ impl<'a> Manifests<'a> {
         if let Some(class) = &self.options.storage_class {
             spec["storageClassName"] = json!(class);
         }
-        Some(self.object(("v1", "PersistentVolumeClaim"), &node.name, ("spec", spec)))
+        let mut claim = self.object(("v1", "PersistentVolumeClaim"), &node.name, ("spec", spec));
+        claim["metadata"]["finalizers"] = json!([HOLDS_DATA]);
+        Some(claim)
     }
 
     /// Nodes become ready only by reaching each other, so the name does not wait for that.
@@ -293,5 +302,29 @@ mod tests {
         }
         manifests.write(dir, &out, &[]).unwrap();
         assert!(!out.join(CREATE).exists());
+    }
+
+    #[test]
+    fn no_disk_goes_with_the_objects_of_a_file() {
+        let (topology, options): (Topology, _) = (toml::from_str(EXAMPLE).unwrap(), options());
+        let (dir, out) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+        generate(&topology, dir.path(), Shards::Kept).unwrap();
+        let members = Vec::from_iter(topology.of(Role::Catalog));
+        Manifests::new(&topology, &options)
+            .unwrap()
+            .write(dir.path(), out.path(), &members)
+            .unwrap();
+        let (mut with_disks, mut claims) = (BTreeSet::new(), 0);
+        for file in fs::read_dir(out.path()).unwrap().map(Result::unwrap) {
+            let list: Value = serde_json::from_slice(&fs::read(file.path()).unwrap()).unwrap();
+            for item in list["items"].as_array().unwrap() {
+                let is_claim = item["kind"] == "PersistentVolumeClaim";
+                with_disks
+                    .extend((is_claim || item["kind"] == "Namespace").then(|| file.file_name()));
+                claims += usize::from(is_claim && item["metadata"]["finalizers"][0].is_string());
+            }
+        }
+        assert_eq!(Vec::from_iter(with_disks), ["claims.json"]);
+        assert_eq!(claims, members.len() + topology.of(Role::Storage).count());
     }
 }
