@@ -4,7 +4,7 @@
 restores that into new shards under a new generation. No loss is accepted in place.
 
 **Status:** decided when notes replaced pardons, and still in force. A model of the rules was
-explored first. The rest was settled by tests on real processes.
+explored first. The rest was settled by tests on real processes. An interrupted run is [no longer resumed](no-recovery-is-resumed.md).
 
 ## The problem
 

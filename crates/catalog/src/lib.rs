@@ -26,7 +26,7 @@ mod upgrade;
 
 pub use client::audit_fence::Holders;
 pub use client::backup::{
-    Backup, BackupError, Couriers, Home, Progress, Salvage, Stores, is_for_a_load,
+    Backup, BackupError, Couriers, Filling, Home, Progress, Salvage, Stores, is_for_a_load,
 };
 pub use client::buckets::{BucketName, Buckets, NewBucket};
 pub use client::collect::Collector;

@@ -47,6 +47,10 @@ impl Host for Retirement {
             } else if !request.chunks.is_empty() {
                 let held = self.store.has_any_of(&request.chunks);
                 return Ok(Account { held, ..Account::default() });
+            } else if let Some(chunk) = request.first_block {
+                let read =
+                    self.store.first_block_of(chunk).await.map_err(|error| error.to_string());
+                return Ok(Account { first_block: Some(read?.into()), ..Account::default() });
             }
             let mut account = self.store.account();
             account.shelf = request.shelf.then(|| self.store.shelf());

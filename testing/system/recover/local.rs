@@ -31,10 +31,9 @@ async fn it_shows_the_loss_and_asks_and_survives_a_kill_at_every_step() {
     assert!(!files_under(dir).iter().any(|it| it.to_string_lossy().contains("retired")));
     assert!(refusal(&mut recover(cluster, dir, &["--yes", "--abandon=typo"])).contains("typo"));
 
-    for step in ["retiring", "salvaged", "going on", "waiting until", "loaded"] {
-        // A kill that comes too late for one step lands in the next.
-        let is_pending = dir.join("recovery.json").exists();
-        if step == "salvaged" && is_pending || step == "going on" && !is_pending {
+    for step in ["retiring", "salvaged", "writing the configs", "waiting until", "loaded"] {
+        // A kill that comes too late for one step lands in the next. A salvage is written only once.
+        if step == "salvaged" && dir.join("recovery.json").exists() {
             continue;
         }
         let mut child =
@@ -297,7 +296,48 @@ async fn a_single_process_server_that_cannot_open_its_catalog_is_restored() {
     let mut files = files_under(&farm.cluster.node("serve").data_dir);
     files.retain(|file| file.to_string_lossy().contains("MANIFEST-"));
     files.iter().for_each(|file| fs::remove_file(file).unwrap());
-    farm.cluster.recover(&["--backup", &backup]);
+    let said =
+        refusal(&mut recover(&farm.cluster, farm.cluster.dir(), &["--yes", "--backup", &backup]));
+    assert!(said.contains("--abandon catalog-0-0\n"), "{said}");
+    farm.cluster.excuse_exit("catalog-0-0");
+    farm.cluster.recover(&["--backup", &backup, "--abandon=catalog-0-0"]);
     farm.cluster.start_server(&[]);
     assert_eq!(count(&mut farm, 0..10, KIB).await, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_single_process_server_that_has_lost_its_catalog_is_recovered_from_its_archive() {
+    let mut farm = Farm::single().await;
+    save(&farm, 0..10, KIB).await;
+    farm.cluster.wait_healthy();
+    farm.cluster.terminate("serve");
+    fs::remove_dir_all(farm.cluster.node("serve").data_dir.join("catalog")).unwrap();
+    let plan = farm.cluster.recover(&[]);
+    assert!(plan.contains("kept, as the archive of shard 0 has it"), "{plan}");
+    farm.cluster.start_server(&[]);
+    assert_eq!(count(&mut farm, 0..10, KIB).await, 10);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_node_that_cannot_start_stops_a_recovery_and_a_restore_before_any_change() {
+    let farm = farm(3, 1).await;
+    let (cluster, backup) = (&farm.cluster, crate::restores::back_up(&farm));
+    let files = ["token.key", "ledger.json", "nodes/keeper-0/config.toml"];
+    let contents = || files.map(|it| fs::read(cluster.dir().join(it)).unwrap());
+    let before = contents();
+    for (name, options) in
+        [("storage-1", &["--yes"][..]), ("catalog-0-1", &["--yes", "--backup", &backup])]
+    {
+        cluster.kill(name);
+        let config = cluster.dir().join("nodes").join(name).join("config.toml");
+        let sound = fs::read(&config).unwrap();
+        fs::write(&config, "no config").unwrap();
+        let said = refusal(&mut recover(cluster, cluster.dir(), options));
+        assert!(said.contains(&format!("--abandon {name}\n")), "{said}");
+        cluster.wait_stopped(name);
+        fs::write(&config, sound).unwrap();
+        cluster.start_all();
+    }
+    assert!(contents() == before);
+    save(&farm, 0..1, KIB).await;
 }

@@ -13,7 +13,7 @@ use keelhaul_lab::{Cluster, KIB, random_bytes, wait_until};
 use crate::{copy, count, members, recover, refusal, run_until, save};
 
 /// A folder as `keelhaul generate` leaves it, from which no node runs.
-fn owners_folder(cluster: &Cluster) -> PathBuf {
+pub(crate) fn owners_folder(cluster: &Cluster) -> PathBuf {
     let (dir, owners) = (cluster.dir(), cluster.dir().join("owner"));
     fs::create_dir(&owners).unwrap();
     for name in [
@@ -34,7 +34,7 @@ fn owners_folder(cluster: &Cluster) -> PathBuf {
 }
 
 /// What the command asks the operator to do, for one node.
-fn install(cluster: &Cluster, owners: &Path, name: &str) {
+pub(crate) fn install(cluster: &Cluster, owners: &Path, name: &str) {
     cluster.kill(name);
     let home = cluster.dir().join("nodes").join(name);
     copy(&owners.join("nodes").join(name), &home);
@@ -71,7 +71,7 @@ async fn an_island_must_be_abandoned_and_then_serves_nobody() {
     island.iter().for_each(|name| cluster.pause(name));
 
     let said = refusal(&mut recover(cluster, &owners, &["--yes"]));
-    assert!(said.contains("--abandon catalog-1-0,catalog-1-1,catalog-1-2\n"), "{said}");
+    assert!(said.contains("--abandon catalog-1-0,catalog-1-1,catalog-1-2,storage-2\n"), "{said}");
     assert!(cluster.node("catalog-0-0").is_ready(), "a refusal changes nothing");
 
     // The owner has no machines for a second shard any more.
@@ -87,7 +87,7 @@ async fn an_island_must_be_abandoned_and_then_serves_nobody() {
         "--new-catalog",
     ]);
 
-    let mut command = recover(cluster, &owners, &["--yes", "--abandon=shard-1"]);
+    let mut command = recover(cluster, &owners, &["--yes", "--abandon=shard-1,storage-2"]);
     let (began, mut child) = (Instant::now(), run_until(&mut command, "Install the new configs"));
     // Retiring outlasts a restart with the old config.
     for name in ["catalog-0-0", "storage-0"] {

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used, reason = "a test fails by panicking")]
 
 mod archive;
+mod interrupted;
 mod local;
 mod machines;
 mod overwrites;

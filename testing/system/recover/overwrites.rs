@@ -203,3 +203,39 @@ async fn successors_are_found_though_every_disk_has_been_emptied_in_turn() {
     farm.client = connect(&farm.cluster, |_| {}).0;
     assert_eq!(count(&mut farm, 0..20, 20).await, 20);
 }
+
+/// Each object has so many parts that its record names little but a manifest.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_manifest_on_a_node_that_missed_its_collection_does_not_pass_for_its_object() {
+    let cluster =
+        Cluster::builder().gateways(1).storage(6).catalog_shards(1).set("keeper.grace=1s");
+    let mut farm = Farm::on(cluster.start(), |_| {}).await;
+    let (part, new) = (random_bytes(1, 300 * KIB), random_bytes(2, 10));
+    let names = Vec::from_iter((0..10).map(|it| format!("film-{it}")));
+    for name in &names {
+        let upload = farm.client.create_multipart(BUCKET, name, Default::default()).await.unwrap();
+        let parts = (1..=65).map(async |n| upload.put_part(n, part.clone(), None).await.unwrap());
+        upload.complete(&join_all(parts).await, Default::default()).await.unwrap();
+    }
+    farm.cluster.wait_healthy();
+    let backup = back_up(&farm);
+
+    farm.cluster.kill("storage-3");
+    let (kept, collected) = names.split_last().unwrap();
+    join_all(collected.iter().map(|name| farm.put(name, &new))).await;
+    farm.cluster.wait_status("the other nodes have only the last film", |status| {
+        let nodes = status["nodes"].as_array().unwrap().iter().filter(|it| it["up"] == true);
+        nodes.filter_map(|it| it["live_bytes"].as_u64()).sum::<u64>() < 3 * 66 * part.len() as u64
+    });
+    farm.cluster.stop_repair();
+    farm.put(kept, &new).await;
+
+    farm.cluster.recover(&["--backup", &backup]);
+    farm.client = connect(&farm.cluster, |_| {}).0;
+    let old = part.repeat(65);
+    for name in collected {
+        let body = farm.read(name).await.unwrap();
+        assert!(body == new || body == old, "{name}");
+    }
+    farm.assert_holds(kept, &old).await;
+}

@@ -5,8 +5,10 @@ use std::path::PathBuf;
 
 use keelhaul_client::WatchFrom;
 use keelhaul_lab::farm::{BUCKET, Farm, keyed};
+use keelhaul_lab::folders::lose_archive;
 use keelhaul_lab::{Cluster, files_under, random_bytes};
 
+use crate::interrupted::interrupt;
 use crate::restores::farm;
 use crate::{count, members, recover, refusal, run_until, save};
 
@@ -15,14 +17,6 @@ const IN_STORES: &str = "--salvage=stores";
 fn salvage_file(cluster: &Cluster) -> PathBuf {
     let is_it = |path: &PathBuf| path.extension().is_some_and(|it| it == "backup");
     files_under(cluster.dir()).into_iter().find(is_it).expect("a salvage")
-}
-
-/// Runs a recovery until its new shards run, and kills it.
-fn interrupt(cluster: &Cluster, options: &[&str]) {
-    let mut command = recover(cluster, cluster.dir(), &[&["--yes"], options].concat());
-    let mut child = cluster.allowing_kills(|| run_until(&mut command, "waiting until"));
-    child.kill().unwrap();
-    child.wait().unwrap();
 }
 
 /// One shard is taken from its members, and one is rebuilt from the archive. There are enough rows for table files.
@@ -85,7 +79,7 @@ async fn any_one_member_that_still_has_the_salvage_loads_it_and_with_none_the_lo
     farm.cluster.wait_healthy();
     // So that all three have the last write.
     farm.cluster.run(&["cluster", "down", farm.dir()]);
-    interrupt(&farm.cluster, &[IN_STORES]);
+    interrupt(&farm.cluster, &[IN_STORES], "waiting until");
     assert!(salvage_file(&farm.cluster).metadata().unwrap().len() < 8 << 10, "it has the records");
     let names = members(&farm.cluster, 0);
     let kept = names.iter().map(|name| farm.cluster.node(name).data_dir.join("kept"));
@@ -118,5 +112,20 @@ async fn a_load_whose_members_lose_their_folders_says_so_and_the_next_run_ends_i
         assert_eq!(child.wait().unwrap().code(), Some(1));
     });
     cluster.recover(&[]);
+    assert_eq!(count(&mut farm, 0..50, 1).await, 50);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_shard_that_only_one_member_has_is_not_left_on_that_disk() {
+    let mut farm = farm(1).await;
+    save(&farm, 0..50, 1).await;
+    farm.cluster.wait_healthy();
+    farm.cluster.run(&["cluster", "down", farm.dir()]);
+    let names = members(&farm.cluster, 0);
+    names[1..].iter().for_each(|name| farm.cluster.wipe(name));
+    lose_archive(&farm.cluster);
+    interrupt(&farm.cluster, &[IN_STORES], "waiting until");
+    farm.cluster.wipe(&names[0]);
+    farm.cluster.recover(&[]);
     assert_eq!(count(&mut farm, 0..50, 1).await, 50);
 }

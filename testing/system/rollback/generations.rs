@@ -283,7 +283,7 @@ fn p1_h_a_member_of_five_that_was_down_for_a_restore_overwrites_nothing() {
     cluster.kill(absent);
     copy_aside(&cluster.node(absent).data_dir);
     let deployment = Deployment::of(&cluster);
-    deployment.recover(&[&backup], &[absent]);
+    deployment.recover(&[&backup, "--abandon", absent], &[absent]);
     cluster.fill("after", 100);
 
     // All five start after a power cut, that one with its old config. Then it gets the new one.

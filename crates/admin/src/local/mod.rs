@@ -269,6 +269,11 @@ impl Cluster {
             let retired = Vec::from_iter(units.clone().flat_map(Unit::retired));
             stop(&units.map(|unit| &unit.pid).chain(&retired).collect::<Vec<_>>(), signal)?;
         }
+        if self.topology.single_process {
+            // A recovery may have left these running.
+            let apart = Unit::apart(&self.dir, &self.topology);
+            stop(&Vec::from_iter(apart.iter().map(|unit| &unit.pid)), signal)?;
+        }
         self.stop_removed(signal)
     }
 

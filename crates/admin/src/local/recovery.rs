@@ -34,7 +34,13 @@ impl Cluster {
     /// Starts the `wanted` members and storage nodes. Those members take no part in their shards.
     pub(crate) fn start_for_salvage(&self, wanted: impl Fn(&str) -> bool) -> Salvaging {
         // In turn, since a node may have taken the port of one that has left.
-        let turns = [Unit::all(&self.dir, &self.topology), self.draining().collect()];
+        let mut units = Unit::apart(&self.dir, &self.topology);
+        // A single server has its nodes while it runs, and its only member does not start with no data.
+        let is_served =
+            self.topology.single_process && self.units.iter().any(|it| it.pid.pid().is_some());
+        let empty = self.empty_member();
+        units.retain(|it| !is_served && !empty.contains(&it.address));
+        let turns = [units, self.draining().collect()];
         let start = |units: Vec<Unit>| {
             self.start_with_data(
                 units.into_iter().filter(|it| wanted(&it.name)).map(Unit::for_salvage),
@@ -56,11 +62,11 @@ impl Cluster {
         // A member that has just been put in the topology has no config until the shards are renewed.
         let has_data = |unit: &Unit| match unit.role {
             Role::Catalog => deploy::config_path(&self.dir, &unit.name).exists(),
-            role => role == Role::Storage || self.topology.single_process,
+            role => role == Role::Storage || unit.is_server(),
         };
         let spawned = Vec::from_iter(units.filter(has_data).map(|unit| (self.spawn(&unit), unit)));
         let listens = |(is_started, unit): (anyhow::Result<bool>, Unit)| {
-            if self.topology.single_process {
+            if unit.is_server() {
                 // It may yet find that it cannot open its catalog, and end.
                 super::wait(2 * ANSWER_TIMEOUT, || unit.is_ready() || unit.pid.pid().is_none());
             }
@@ -86,13 +92,20 @@ impl Cluster {
 
     /// The addresses of the nodes that do not run.
     pub(crate) fn stopped(&self) -> BTreeSet<String> {
-        let is_stopped = |name: &str| {
-            let mut units =
-                self.units.iter().filter(|it| self.topology.single_process || it.name == name);
-            units.all(|unit| unit.pid.pid().is_none())
-        };
-        let stopped = self.topology.nodes.iter().filter(|node| is_stopped(&node.name));
-        stopped.map(|node| self.topology.address(node)).collect()
+        let is_served = self.units.iter().any(|it| it.is_server() && it.pid.pid().is_some());
+        let units = Unit::apart(&self.dir, &self.topology).into_iter();
+        units.filter(|it| !is_served && it.pid.pid().is_none()).map(|it| it.address).collect()
+    }
+
+    /// The address of a single server's member, if that is stopped and has no data. A member of a larger shard
+    /// says so itself.
+    pub(crate) fn empty_member(&self) -> BTreeSet<String> {
+        let is_empty = |it: &Unit| it.role == Role::Catalog && !it.has_data();
+        let units = Unit::apart(&self.dir, &self.topology).into_iter().filter(is_empty);
+        let empty = BTreeSet::from_iter(
+            units.filter(|_| self.topology.single_process).map(|it| it.address),
+        );
+        &empty & &self.stopped()
     }
 
     /// The addresses of the members that new shards would have. The topology may have been edited for the recovery.
@@ -109,13 +122,6 @@ impl Cluster {
         })
     }
 
-    /// Creates those shards of a new generation again of which no member has a folder. It has yet to be loaded.
-    pub(crate) fn create_vanished_shards(&self) -> anyhow::Result<()> {
-        let is_gone = |it: &&Unit| !it.has_data() && it.pid.pid().is_none();
-        let vanished = self.members_by_shard().into_values().filter(|all| all.iter().all(is_gone));
-        vanished.flatten().try_for_each(Unit::format)
-    }
-
     fn members_by_shard(&self) -> BTreeMap<ShardId, Vec<&Unit>> {
         let mut shards = BTreeMap::<_, Vec<_>>::new();
         for unit in &self.units {
@@ -129,16 +135,9 @@ impl Cluster {
         let _lock = lock(&self.dir)?;
         deploy::generate(&self.topology, &self.dir, Shards::MadeAnew)?;
         for member in self.topology.of(Role::Catalog) {
-            match keelhaul_shard::create(&config::load(
-                &deploy::config_path(&self.dir, &member.name),
-                &[],
-            )?) {
-                // An earlier attempt has created it, and it has been started since.
-                Ok(_) | Err(keelhaul_shard::Error::NotEmpty) => {}
-                Err(error) => {
-                    return Err(error).with_context(|| format!("cannot create {}", member.name));
-                }
-            }
+            let config = config::load(&deploy::config_path(&self.dir, &member.name), &[])?;
+            keelhaul_shard::create(&config)
+                .with_context(|| format!("cannot create {}", member.name))?;
         }
         Ok(())
     }

@@ -37,7 +37,7 @@ pub struct Unit {
     pub(super) pid: PidFile,
     arguments: Vec<PathBuf>,
     is_only_for_recovery: bool,
-    address: String,
+    pub(super) address: String,
     metrics: String,
     folder: PathBuf,
     pub(super) data_dir: PathBuf,
@@ -67,7 +67,7 @@ pub struct Status {
 impl Unit {
     pub(super) fn all(dir: &Path, topology: &Topology) -> Vec<Self> {
         if !topology.single_process {
-            return topology.nodes.iter().map(|node| Self::new(dir, topology, node)).collect();
+            return Self::apart(dir, topology);
         }
         // The one process goes by its gateway's addresses, and keeps all its data in one folder.
         let serve = |gateway| Self {
@@ -79,6 +79,22 @@ impl Unit {
             ..Self::new(dir, topology, gateway)
         };
         topology.of(Role::Gateway).take(1).map(serve).collect()
+    }
+
+    /// One for each node. A single server's run apart only to be salvaged, so that one can answer without another.
+    pub(super) fn apart(dir: &Path, topology: &Topology) -> Vec<Self> {
+        let unit = |node| {
+            let mut unit = Self::new(dir, topology, node);
+            unit.arguments
+                .extend(topology.single_process.then(|| "--set=node.skip_levels=true".into()));
+            unit
+        };
+        topology.nodes.iter().map(unit).collect()
+    }
+
+    /// Whether it is a single server.
+    pub(super) fn is_server(&self) -> bool {
+        self.arguments[0] == Path::new("serve")
     }
 
     fn new(dir: &Path, topology: &Topology, node: &Node) -> Self {

@@ -1,7 +1,7 @@
 //! Recovers the cluster whose keys and configs are in one folder.
 //!
-//! Until the salvage is in that folder, a recovery that is cut short is simply begun again: retired
-//! nodes still show all that they have. From then on its [`Pending`] says how it is to go on.
+//! No run goes on with an earlier one. Each surveys the nodes, shows its plan, and begins a generation of its
+//! own. What a run that was cut short had salvaged is [one more copy](super::earlier).
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Write};
@@ -12,14 +12,13 @@ use anyhow::{Context, anyhow, ensure};
 use keelhaul_catalog::Backup;
 use keelhaul_node::{Shutdown, config, files};
 use keelhaul_shard::Replica;
-use tokio::time::Instant;
 
-use super::pending::{Pending, Stage, salvages_since};
-use super::{Keeping, Ledger, Plan, Recovery, Restraints, open};
+use super::earlier::{Earlier, Record, salvage_path, salvages_since};
+use super::{Keeping, Ledger, Plan, Recovery, Restraints, Retired, open};
 use crate::deploy;
 use crate::local::{self, Cluster};
-use crate::note;
 use crate::timers::REFRESH;
+use crate::{note, say};
 
 const DRAFT: &str = "salvage.draft";
 /// The folder in which shards are rebuilt.
@@ -55,12 +54,15 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
     let _ = fs::remove_dir_all(dir.join(REPLICAS));
     let (folder, node) = (dir.to_owned(), keeper.node.clone());
     let listed = || roster.shards.iter().flatten().cloned().collect();
+    let backup = wishes.backup.as_deref().map(|it| inspect(it, &keeper.node)).transpose()?;
     let mut recovery = Recovery {
         keeper: keeper.node,
         ledger,
         abandon: wishes.abandon.clone(),
         stopped: Default::default(),
-        backup: None,
+        empty: Default::default(),
+        backup,
+        earlier: Earlier::find(dir)?,
         keeping: wishes.keeping,
         staying: cluster.as_ref().map_or_else(listed, Cluster::staying_members),
         new_replica: Box::new(move || new_replica(&folder, &node)),
@@ -68,31 +70,33 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         report: |line| note!("{line}"),
     };
 
-    let resumed = resume(dir, &mut recovery, cluster.as_ref(), &wishes).await;
+    let salvaged = salvage(dir, &mut recovery, cluster.as_ref(), &wishes).await;
     recovery.rebuilt = Default::default();
     let _ = fs::remove_dir_all(dir.join(REPLICAS));
-    let (mut pending, retired) = resumed?;
-    install(dir, &mut pending, cluster.as_ref(), &wishes)?;
-    let (roster, salvage) = (deploy::roster(dir)?.unwrap_or(roster), pending.salvage(dir));
-    let file = open(pending.backup.as_ref().unwrap_or(&salvage))?;
+    let (plan, retired) = salvaged?;
+    install(dir, &plan, &retired, cluster.as_ref(), &wishes)?;
+    let (roster, generation) = (deploy::roster(dir)?.unwrap_or(roster), retired.next_generation);
+    let salvage = retired.record.as_ref().map(|it| it.path(dir));
+    let file =
+        open(wishes.backup.as_ref().or(salvage.as_ref()).context("there is nothing to load")?)?;
     let salvages = recovery.backup.as_ref().map(|it| salvages_since(dir, it.map.origin));
     let salvages = salvages.transpose()?.unwrap_or_default();
     let restraints = Restraints {
         salvages,
-        begins_closed: pending.begins_closed,
-        leaves_island: pending.leaves_island,
+        begins_closed: plan.begins_closed,
+        leaves_island: plan.leaves_island,
         is_unattended: cluster.is_some(),
     };
     let loaded = tokio::select! {
-        loaded = recovery.load(pending.generation, &roster, file, &restraints, retired) => loaded,
+        loaded = recovery.load(generation, &roster, file, &restraints, retired.at) => loaded,
         error = until_a_shard_stops(cluster.as_ref()) => Err(error),
     };
     let _ = fs::remove_dir_all(dir.join(REPLICAS));
     loaded?;
     Ledger::edit(dir, |ledger| ledger.confirm_members(&roster))?;
     cluster.iter().try_for_each(Cluster::release_members)?;
-    // At once, or a later recovery could be taken for the rest of this one.
-    pending.end(dir)?;
+    Record::store(dir, None)?;
+    conclude(dir, &plan, &retired);
 
     let started = match &cluster {
         Some(cluster) if cluster.topology().single_process => cluster.down(false),
@@ -105,22 +109,21 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
 /// Writes the new generation's configs, and starts its nodes or tells the operator to.
 fn install(
     dir: &Path,
-    pending: &mut Pending,
+    plan: &Plan,
+    retired: &Retired,
     cluster: Option<&Cluster>,
     wishes: &Wishes<'_>,
 ) -> anyhow::Result<()> {
-    if pending.done == Stage::Salvaged {
-        cluster.into_iter().try_for_each(|it| it.down(false))?;
-        if pending.begins_closed {
-            deploy::pin_keys_to_their_tokens(dir)?;
-        }
-        if pending.replaces_token_key {
-            (wishes.replace_token_key)(dir)?;
-        }
-        deploy::set_generation(dir, pending.generation)?;
-        cluster.into_iter().try_for_each(Cluster::renew_shards)?;
-        pending.save(dir, Stage::Installed)?;
+    cluster.into_iter().try_for_each(|it| it.down(false))?;
+    if plan.begins_closed {
+        deploy::pin_keys_to_their_tokens(dir)?;
     }
+    if plan.replaces_token_key || plan.begins_closed {
+        (wishes.replace_token_key)(dir)?;
+    }
+    note!("writing the configs of generation {}", retired.next_generation);
+    deploy::set_generation(dir, retired.next_generation)?;
+    cluster.into_iter().try_for_each(Cluster::renew_shards)?;
     match cluster {
         Some(cluster) => cluster.start_for_load(),
         None => note!(
@@ -129,12 +132,34 @@ fn install(
             dir.join("nodes").display()
         ),
     }
-    if pending.is_in_stores && cluster.is_none() {
+    if retired.is_in_stores && cluster.is_none() {
         note!(
             "The members have the salvage. Keep them running, with their data, until it is loaded."
         );
     }
     Ok(())
+}
+
+/// Tells the operator what follows.
+fn conclude(dir: &Path, plan: &Plan, retired: &Retired) {
+    say!("The cluster is in generation {}.", retired.next_generation);
+    if retired.is_in_stores {
+        say!(
+            "What survived of the one before is in the folders named `kept`, of the members and of {}.",
+            dir.display()
+        );
+    } else if let Some(record) = &retired.record {
+        say!("What survived of the one before is in {}.", record.path(dir).display());
+    }
+    if plan.begins_closed {
+        say!(
+            "Every bucket is private. Repeat the latest locks, and revocations of subjects and URLs."
+        );
+    }
+    if plan.replaces_token_key || plan.begins_closed {
+        say!("Give every client a new token. The one in client.toml is new already.");
+    }
+    say!("No space is freed until `keelhaul admin resume-collection`.");
 }
 
 /// Nobody else would start a local cluster's members again.
@@ -157,68 +182,27 @@ fn new_replica(dir: &Path, node: &keelhaul_node::Config) -> anyhow::Result<Repli
     Ok(Replica::at(&path, &dir.join(KEPT), node.clone())?)
 }
 
-/// The recovery that was interrupted, if that is the one which is wished for, and otherwise a new one.
-async fn resume(
-    dir: &Path,
-    recovery: &mut Recovery,
-    cluster: Option<&Cluster>,
-    wishes: &Wishes<'_>,
-) -> anyhow::Result<(Pending, Instant)> {
-    let mut earlier = Pending::load(dir)?;
-    if let Some(pending) = earlier.take_if(|it| it.done == Stage::Installed) {
-        cluster.into_iter().try_for_each(Cluster::create_vanished_shards)?;
-        cluster.into_iter().for_each(Cluster::start_for_load);
-        if recovery.is_loaded(pending.generation).await? {
-            note!("the recovery that was interrupted had done its work, so this is another");
-            pending.end(dir)?;
-        } else {
-            earlier = Some(pending);
-        }
-    }
-    recovery.abandon.extend(earlier.iter().flat_map(|it| it.abandon.clone()));
-    let backup = wishes.backup.as_deref().map(std::path::absolute).transpose()?;
-    let backup = backup.or(earlier.as_ref().and_then(|it| it.backup.clone()));
-    if let Some(path) = &backup {
-        let is_stream = path.metadata().is_ok_and(|it| !it.is_file());
-        ensure!(
-            !is_stream,
-            "{} must be a plain file, since it is read several times",
-            path.display()
-        );
-        let backup = Backup::inspect(open(path)?).with_context(|| path.display().to_string())?;
-        let of = &backup.map.cluster_id;
-        ensure!(*of == recovery.keeper.cluster_id, "the backup is of cluster {of}");
-        ensure!(
-            backup.homes().is_empty(),
-            "{} is no backup: that recovery left its records in the members' stores",
-            path.display()
-        );
-        recovery.backup = Some(backup.closed());
-    }
-    match earlier {
-        Some(pending) if pending.checksum == recovery.backup.as_ref().map(|it| it.checksum) => {
-            note!("going on with the recovery that was interrupted");
-            Ok((Pending { backup, ..pending }, Instant::now()))
-        }
-        earlier => {
-            ensure!(
-                backup.is_some() == wishes.backup.is_some(),
-                "a restore was interrupted, and its file has changed since: name one with --backup"
-            );
-            begin(dir, recovery, cluster, (backup, earlier), wishes).await
-        }
-    }
+fn inspect(path: &Path, keeper: &keelhaul_node::Config) -> anyhow::Result<Backup<()>> {
+    let is_stream = path.metadata().is_ok_and(|it| !it.is_file());
+    ensure!(!is_stream, "{} must be a plain file, since it is read several times", path.display());
+    let backup = Backup::inspect(open(path)?).with_context(|| path.display().to_string())?;
+    let of = &backup.map.cluster_id;
+    ensure!(*of == keeper.cluster_id, "the backup is of cluster {of}");
+    ensure!(
+        backup.homes().is_empty(),
+        "{} is no backup: that recovery left its records in the members' stores",
+        path.display()
+    );
+    Ok(backup.closed())
 }
 
-/// Everything up to the salvage. Also says when the nodes had been retired. It takes the place of an
-/// `earlier` recovery that has not loaded its catalog.
-async fn begin(
+/// Everything up to the salvage, and its record. Also gives the plan that has been agreed to.
+async fn salvage(
     dir: &Path,
     recovery: &mut Recovery,
     cluster: Option<&Cluster>,
-    (backup, earlier): (Option<PathBuf>, Option<Pending>),
     wishes: &Wishes<'_>,
-) -> anyhow::Result<(Pending, Instant)> {
+) -> anyhow::Result<(Plan, Retired)> {
     if wishes.is_asked && cluster.is_some_and(Cluster::may_be_upgraded_by_a_start) {
         let why = "an earlier version has last run this cluster. To show a plan, its nodes must be \
                    started, and that version may refuse their folders afterwards";
@@ -229,6 +213,7 @@ async fn begin(
         );
     }
     let is_wanted = |name: &str| recovery.abandon.iter().all(|it| it != name);
+    recovery.empty = cluster.map(Cluster::empty_member).unwrap_or_default();
     let _salvaging = cluster.map(|cluster| cluster.start_for_salvage(is_wanted));
     recovery.stopped = cluster.map(Cluster::stopped).unwrap_or_default();
     let mut plan = recovery.plan().await?;
@@ -246,32 +231,13 @@ async fn begin(
     let mut writer = BufWriter::new(&draft);
     let retired = recovery.retire(&plan, &mut writer).await?;
     writer.flush().context(DRAFT)?;
-    let was = |test: fn(&Pending) -> bool| earlier.as_ref().is_some_and(test);
-    let begins_closed = plan.begins_closed || was(|it| it.begins_closed);
-    let mut pending = Pending {
-        generation: retired.next_generation,
-        backup,
-        checksum: recovery.backup.as_ref().map(|it| it.checksum),
-        abandon: recovery.abandon.clone(),
-        replaces_token_key: plan.replaces_token_key
-            || begins_closed
-            || was(|it| it.replaces_token_key),
-        begins_closed,
-        leaves_island: plan.replaces_token_key || was(|it| it.leaves_island),
-        is_in_stores: retired.is_in_stores || was(|it| it.is_in_stores),
-        done: Stage::Salvaged,
-    };
-    if let Some(saved) = earlier.map(|it| it.salvage(dir)).filter(|it| it.exists()) {
-        // Nothing has served since, and the members may have been created anew.
-        fs::copy(saved, dir.join(DRAFT)).and_then(|_| draft.sync_all()).context(DRAFT)?;
-        fs::rename(dir.join(DRAFT), pending.salvage(dir))?;
-    } else if retired.is_salvaged {
+    if retired.is_written {
         draft.sync_all().context(DRAFT)?;
-        fs::rename(dir.join(DRAFT), pending.salvage(dir))?;
+        fs::rename(dir.join(DRAFT), salvage_path(dir, retired.next_generation))?;
     } else {
         fs::remove_file(dir.join(DRAFT))?;
     }
     files::sync_folder(dir)?;
-    pending.save(dir, Stage::Salvaged)?;
-    Ok((pending, retired.at))
+    Record::store(dir, retired.record.as_ref())?;
+    Ok((plan, retired))
 }

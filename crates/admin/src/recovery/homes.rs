@@ -51,7 +51,8 @@ impl Recovery {
         Ok(try_join_all(homes).await?.into_iter().flatten().collect())
     }
 
-    /// There is none if all the members that have these keys are leaving. The records then go into the file.
+    /// There is none unless two members that stay have these keys, since one disk must not be all that has them.
+    /// The records then go into the file.
     async fn find_home(
         &self,
         survey: &Survey,
@@ -67,8 +68,12 @@ impl Recovery {
                 && !self.abandons(address, post)
         });
         let mut holders = Vec::from_iter(twins.map(|(address, it)| (address.as_str(), &it.member)));
-        holders.extend(own.is_none().then_some((HERE, member)));
-        let Some(&(_, holder)) = holders.first() else { return Ok(None) };
+        match own {
+            None => holders.push((HERE, member)),
+            Some(_) if holders.len() < 2 => return Ok(None),
+            Some(_) => {}
+        }
+        let holder = holders[0].1;
         try_join_all(holders.iter().map(|(_, holder)| set_aside(holder, store))).await?;
         let holders = holders.iter().map(|it| it.0.to_owned()).collect();
         Ok(Some(Home { member: member.clone(), holder: holder.clone(), store, holders }))
@@ -91,8 +96,7 @@ impl Recovery {
 }
 
 fn has_same_keys(one: &Copy, other: &Copy) -> bool {
-    let generation = |it: &Copy| it.member.account.tenure.generation;
-    (one.tip, &one.history, generation(one)) == (other.tip, &other.history, generation(other))
+    (one.tip, &one.history, one.generation()) == (other.tip, &other.history, other.generation())
         && one.author().is_same_creation(other.author())
 }
 

@@ -16,7 +16,7 @@ use keelhaul_mux::tls::Dialect;
 use keelhaul_node::{Pem, Role};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::survey::{Errand, Survey, hear_of_map};
+use super::survey::{Survey, hear_of_map};
 use super::{Recovery, open};
 use crate::ledger::{Duty, Ledger, Post};
 use crate::timers::{ANSWER_TIMEOUT, ISLANDS_RETIREMENT, PROCESS_TIMEOUT, REFRESH, RETIREMENT};
@@ -25,8 +25,7 @@ use crate::timers::{ANSWER_TIMEOUT, ISLANDS_RETIREMENT, PROCESS_TIMEOUT, REFRESH
 const FRUITLESS_ATTEMPTS: u32 = 4;
 
 /// What to do about a load that has been given up.
-const ADVICE: &str =
-    "A member that has lost its folder must be run once with --create. Then run this again";
+const ADVICE: &str = "Once every node can start, run this again";
 
 /// What keeps a load from giving back access that has been withdrawn.
 #[derive(Default)]
@@ -42,18 +41,7 @@ pub struct Restraints {
 }
 
 impl Recovery {
-    /// Whether a load into `generation` has ended, so that its cluster may have served since.
-    pub(super) async fn is_loaded(&self, generation: u64) -> anyhow::Result<bool> {
-        let survey = self.survey(Errand::Look).await?;
-        Ok(survey
-            .copies
-            .values()
-            .filter_map(|it| it.map.as_ref())
-            .any(|it| it.origin == generation))
-    }
-
     /// Waits until the nodes of `roster` run in `generation`, with new shards, and loads `file` there.
-    /// If that has been done, it does nothing.
     ///
     /// A gateway that could not be reached stops by itself once it has missed the retired nodes for
     /// long enough. So nothing is loaded until 20 seconds after `retired`, or beside an island, 100.

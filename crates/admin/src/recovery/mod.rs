@@ -3,13 +3,14 @@
 //! [`Recovery`] has the steps that talk to the nodes. [`recover`] takes them in order for a cluster's
 //! folder, and rewrites its configs in between. docs/design/rollback.md says why that is safe.
 
+mod earlier;
 mod folder;
 mod homes;
 mod load;
-mod pending;
 mod plan;
 mod rebuild;
 mod survey;
+mod survivors;
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -25,12 +26,15 @@ use keelhaul_mux::{Budget, Dialer};
 use keelhaul_node::Pem;
 use tokio::time::Instant;
 
+pub use self::earlier::Earlier;
+use self::earlier::Record;
 pub use self::folder::{Wishes, recover};
 pub use self::homes::Keeping;
 pub use self::load::Restraints;
 pub use self::plan::Plan;
 pub use self::rebuild::Rebuilt;
 use self::survey::{Errand, Survey};
+use self::survivors::{Loss, Source, Survivors};
 pub use crate::ledger::Ledger;
 use crate::ledger::Post;
 use crate::timers::{ANSWER_TIMEOUT, REFRESH};
@@ -49,8 +53,12 @@ pub struct Recovery {
     pub abandon: Vec<String>,
     /// The addresses of nodes that are known not to run, and that will never start with an old config.
     pub stopped: BTreeSet<String>,
+    /// Those of them that are known to have no data.
+    pub empty: BTreeSet<String>,
     /// What is to be loaded, if not the salvage.
     pub backup: Option<Backup<()>>,
+    /// One more copy of the catalog.
+    pub earlier: Option<Earlier>,
     /// Where the salvage's records are to wait.
     pub keeping: Keeping,
     /// The addresses of the members that the next generation is to have. Only those are left any.
@@ -64,12 +72,14 @@ pub struct Recovery {
 }
 
 /// A generation that has been ended.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Retired {
     /// The number of the next.
     pub next_generation: u64,
-    /// Whether a salvage has been written. Without a backup, it always has.
-    pub is_salvaged: bool,
+    /// Of the salvage. Without a backup, there always is one.
+    record: Option<Record>,
+    /// Whether that has been written just now, and is not an earlier one.
+    is_written: bool,
     /// Whether some of its records have stayed in their stores.
     pub is_in_stores: bool,
     /// By when the nodes had been retired.
@@ -84,7 +94,7 @@ impl Recovery {
             let (plan, _) =
                 Plan::make(self, &self.survey_and_rebuild(Errand::Look).await?.0).await?;
             // In a shard that runs, such a write is only on its way.
-            if plan.losses.get(&0) != Some(&plan::Loss::TailOfSettings) || looks == 3 {
+            if plan.losses.get(&0) != Some(&Loss::TailOfSettings) || looks == 3 {
                 return Ok(plan);
             }
             looks += 1;
@@ -101,36 +111,51 @@ impl Recovery {
         let further = plan.losses.iter().filter(|it| agreed.losses.get(it.0) < Some(it.1));
         let further = further.map(|it| *it.1).max().filter(|_| self.backup.is_none());
         // To retire a cluster that is busy cuts some writes short, and those look like a lost tail.
-        let allowed = (!agreed.is_binding).then_some(plan::Loss::TailOfSettings);
-        let only_tail =
-            plan.losses.get(&0) == Some(&plan::Loss::TailOfSettings) && !agreed.is_binding;
+        let allowed = (!agreed.is_binding).then_some(Loss::TailOfSettings);
+        let only_tail = plan.losses.get(&0) == Some(&Loss::TailOfSettings) && !agreed.is_binding;
         ensure!(
             (self.backup.is_some() || agreed.readable.is_subset(&plan.readable))
                 && further <= allowed
                 && (agreed.begins_closed >= plan.begins_closed || only_tail)
                 && agreed.has_catalog >= plan.has_catalog
-                && agreed.replaces_token_key >= plan.replaces_token_key,
+                && agreed.replaces_token_key >= plan.replaces_token_key
+                && agreed.leaves_island >= plan.leaves_island,
             "more may be lost than was shown, so run this again:\n{plan}"
         );
         if further.is_some() {
             (self.report)("the last few writes, which were under way just now, are lost");
         }
-        let known = survey.highest().max(self.backup.as_ref().map_or(0, |it| it.highest));
+        let begun = self.earlier.iter().flat_map(|it| &it.record.begun).copied();
+        let known = self.files().map(|it| it.highest).chain(begun).fold(survey.highest(), u64::max);
         let next_generation =
             known.max(now_ms() * 1000) + GENERATION_GAP + u64::from(rand::random::<u32>());
-        let (is_salvaged, mut is_in_stores) = (survivors.is_some(), false);
-        if let Some(survivors) = survivors {
-            let (progress, advice) = (
-                Progress::default(),
-                "cannot salvage; if a member keeps failing, name it with --abandon",
-            );
-            let homes =
-                self.find_homes(&survey, &survivors, next_generation).await.context(advice)?;
-            let written = survivors.write_beside(&homes, salvage, &progress);
-            self.showing("salvaged", &progress, written).await.context(advice)?;
-            is_in_stores = !homes.is_empty();
+        let mut retired =
+            Retired { next_generation, record: None, is_written: false, is_in_stores: false, at };
+        let Some(Survivors { source, mut record }) = survivors else { return Ok(retired) };
+        match source {
+            Source::Nodes(survivors) => {
+                let (progress, advice) = (
+                    Progress::default(),
+                    "cannot salvage; if a member keeps failing, name it with --abandon",
+                );
+                let homes =
+                    self.find_homes(&survey, &survivors, next_generation).await.context(advice)?;
+                let written = survivors.write_beside(&homes, salvage, &progress);
+                self.showing("salvaged", &progress, written).await.context(advice)?;
+                (record.file, retired.is_written) = (next_generation, true);
+                retired.is_in_stores = !homes.is_empty();
+            }
+            Source::Earlier { is_in_stores } => retired.is_in_stores = is_in_stores,
         }
-        Ok(Retired { next_generation, is_salvaged, is_in_stores, at })
+        record.begun.push(next_generation);
+        record.abandoned.clone_from(&self.abandon);
+        record.replaces_token_key = plan.replaces_token_key;
+        Ok(Retired { record: Some(record), ..retired })
+    }
+
+    /// The backup and the earlier salvage, as far as there are any.
+    fn files(&self) -> impl Iterator<Item = &Backup<()>> {
+        self.backup.iter().chain(self.earlier.iter().flat_map(|it| &it.file))
     }
 
     /// Also says by when the last node had been visited.
@@ -150,7 +175,7 @@ impl Recovery {
     async fn survey(&self, errand: Errand) -> anyhow::Result<Survey> {
         let mut ledger = self.ledger.clone();
         ledger.generation = ledger.generation.max(self.keeper.generation);
-        self.backup.iter().for_each(|backup| survey::hear_of_map(&mut ledger, &backup.map));
+        self.files().for_each(|file| survey::hear_of_map(&mut ledger, &file.map));
         Ok(Survey::take(&self.dialer()?, ledger, errand).await)
     }
 

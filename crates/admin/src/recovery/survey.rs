@@ -39,7 +39,7 @@ pub(super) struct Survey {
     pub(super) copies: BTreeMap<String, Copy>,
     /// Those that have been built from the archive. Each is better than any member's of its shard.
     pub(super) rebuilt: Vec<Copy>,
-    /// What is wrong with those of the other members, by name.
+    /// What is wrong with those of the other members, by address.
     pub(super) unreadable: BTreeMap<String, String>,
 }
 
@@ -71,6 +71,14 @@ impl Copy {
     pub(super) fn author(&self) -> &Author {
         &self.member.account.author
     }
+
+    pub(super) fn generation(&self) -> u64 {
+        self.member.account.tenure.generation
+    }
+
+    pub(super) fn has(&self, mark: &Mark) -> bool {
+        !self.history.lacks(mark, self.tip.write)
+    }
 }
 
 impl Survey {
@@ -87,18 +95,17 @@ impl Survey {
         while survey.visit_the_rest(dialer, errand).await {
             is_any = true;
             // The notes have been read by now, so a running shard does not seem to lack what they show.
-            let is_known = |address: &String, it: &Visit| {
-                survey.copies.contains_key(address)
-                    || survey.unreadable.contains_key(&it.account.name)
+            let is_known = |address: &String| {
+                survey.copies.contains_key(address) || survey.unreadable.contains_key(address)
             };
-            let new = survey.reached(Role::Catalog).filter(|(address, it)| !is_known(address, it));
+            let new = survey.reached(Role::Catalog).filter(|it| !is_known(it.0));
             let read = async |(address, it): (&String, &Visit)| {
-                (address.clone(), it.account.name.clone(), Copy::of(it.clone()).await)
+                (address.clone(), Copy::of(it.clone()).await)
             };
-            for (address, name, copy) in futures::future::join_all(new.map(read)).await {
+            for (address, copy) in futures::future::join_all(new.map(read)).await {
                 match copy {
                     Ok(copy) => drop(survey.copies.insert(address, copy)),
-                    Err(error) => drop(survey.unreadable.insert(name, error.to_string())),
+                    Err(error) => drop(survey.unreadable.insert(address, error.to_string())),
                 }
             }
             survey.hear_of_others();
@@ -154,6 +161,19 @@ impl Survey {
     pub(super) fn reached(&self, role: Role) -> impl Iterator<Item = (&String, &Visit)> {
         let answers = self.answers.iter().filter(move |it| self.ledger.posts[it.0].role() == role);
         answers.filter_map(|(address, answer)| Some((address, answer.as_ref().ok()?)))
+    }
+
+    pub(super) fn addresses_of(&self, name: &str) -> Vec<&str> {
+        self.ledger.posts.iter().filter(|it| it.1.name == name).map(|it| it.0.as_str()).collect()
+    }
+
+    /// As `--abandon` takes them.
+    pub(super) fn names<'a>(&self, addresses: impl IntoIterator<Item = &'a String>) -> String {
+        let name = |address: &String| {
+            let name = &self.ledger.posts[address].name;
+            if self.addresses_of(name).len() == 1 { name.clone() } else { address.clone() }
+        };
+        Vec::from_iter(BTreeSet::from_iter(addresses.into_iter().map(name))).join(",")
     }
 
     /// Of the nodes that are `loose`, those that could go on together as a part of the cluster: a

@@ -91,6 +91,9 @@ pub struct Request {
     /// Of a storage node: say which of these it has. Each has only its id and its column.
     #[prost(message, repeated, tag = "23")]
     pub chunks: Vec<Chunk>,
+    /// Of a storage node: read the first block of this, which is given in the same way.
+    #[prost(message, optional, tag = "24")]
+    pub first_block: Option<Chunk>,
 }
 
 impl Request {
@@ -262,6 +265,9 @@ pub struct Account {
     /// Likewise, for each chunk.
     #[prost(bool, repeated, tag = "23")]
     pub held: Vec<bool>,
+    /// Likewise. It is empty if the node has no sound one.
+    #[prost(bytes = "bytes", optional, tag = "24")]
+    pub first_block: Option<Bytes>,
 }
 
 /// A node's end of one connection from `recover`.

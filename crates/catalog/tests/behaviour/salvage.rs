@@ -146,3 +146,24 @@ async fn p3_a_salvage_keeps_receipts_so_no_repeat_is_applied_again() {
     assert_eq!(fresh.objects().get(gone, "a").await.err(), Some(Error::BucketNotFound));
     assert_eq!(fresh.version("a").await, last);
 }
+
+/// Release 0.2.0 loaded one generation again after an interruption, with ranges that it may have cut anew.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_guard_that_a_load_has_left_behind_claims_no_name() {
+    let world = World::start().await;
+    let expected = change_all(&world.gateway(), 1).await;
+    let (whole, generation) = (salvage(&world).await, crate::harness::now_ms() * 1000);
+    world.shards.renew(generation);
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, &whole).unwrap();
+    let mut first = Backup::inspect(file.reopen().unwrap()).unwrap();
+    first.map.shards = world.shards.map();
+    first.map.ranges.iter_mut().skip(1).for_each(|range| range.start = vec![0, 0, 1]);
+    // It fails once it has written its guards.
+    file.as_file().set_len(0).unwrap();
+    world.gateway().restore(first, generation, &Progress::default()).await.unwrap_err();
+    world.load(whole, generation).await;
+
+    let (fresh, _) = world.restore(salvage(&world).await).await;
+    assert_eq!(sizes(&fresh).await, expected);
+}

@@ -1,7 +1,9 @@
 //! The generation that the folder belongs to, and what `keelhaul recover` is told of it.
 
 use keelhaul_catalog::transport::recovery::{Account, Place, Successions, Tenure};
+use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::chunk::Chunk;
+use keelhaul_queue::RequestContext;
 
 use super::{ChunkKey, Error, Store, Superblock, successions};
 use crate::disk::Disk;
@@ -44,6 +46,18 @@ impl Store {
         let index = self.core.index.read();
         let has = |it: &Chunk| index.get(it.column_id(), ChunkKey::try_from(it.id).ok()?);
         chunks.iter().map(|chunk| has(chunk).is_some()).collect()
+    }
+
+    /// That of its copy or its piece. It is empty if that is missing or damaged.
+    pub(crate) async fn first_block_of(&self, chunk: Chunk) -> Result<Vec<u8>, Error> {
+        let (key, buffers) = (ChunkKey::try_from(chunk.id)?, vec![Box::new([0; BLOCK_SIZE])]);
+        match self.read(chunk.column_id(), key, 0, buffers, &RequestContext::BACKGROUND).await {
+            Ok(mut read) => {
+                Ok(read.next().map_or(Vec::new(), |(block, it)| block[..it.length].into()))
+            }
+            Err(Error::Missing | Error::Damaged) => Ok(Vec::new()),
+            Err(error) => Err(error),
+        }
     }
 
     pub(crate) fn account(&self) -> Account {

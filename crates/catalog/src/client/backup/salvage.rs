@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 use super::buckets::Buckets;
 use super::file::{Row, Writer};
+use super::loader::is_loading;
 use super::parcel::{Home, PARCEL, Parcel};
 use super::part::{Pages, Part, Standing};
 use super::work::{Progress, on_any_thread};
@@ -41,6 +42,17 @@ pub struct Salvage {
     pub map: ClusterMap,
     root: Root,
     ranges: Vec<Part>,
+}
+
+/// How far a member's shard has been given keys.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Filling {
+    /// It has no range.
+    Empty,
+    /// It has only part of a load.
+    Loading,
+    /// It has a range that may have served.
+    Filled,
 }
 
 /// Where the buckets are known from.
@@ -94,6 +106,16 @@ impl Salvage {
         };
         let found = member.read(Query::keys(head.keys())).await.map_err(BackupError::Member)?;
         Ok(head.map_in(&Vec::from_iter(found.values.into_iter().map(|it| it.bytes)))?)
+    }
+
+    /// How far `member` has been given keys.
+    pub async fn filling_of(member: &Visit) -> Result<Filling, BackupError> {
+        let guards = guards(member).await?;
+        Ok(match guards.iter().any(|(_, guard)| may_have_served(member, guard)) {
+            true => Filling::Filled,
+            false if guards.is_empty() => Filling::Empty,
+            false => Filling::Loading,
+        })
     }
 
     /// Whether a salvage that lacks `effect` may lack a revocation, or a change of a bucket's settings.
@@ -230,16 +252,27 @@ async fn value(member: &Visit, key: Bytes) -> Result<Option<Bytes>, BackupError>
     Ok(found.values.pop().and_then(|value| value.bytes))
 }
 
-/// The ranges that `member` has guards for.
-async fn claims(member: &Visit) -> Result<Vec<Part>, BackupError> {
+/// Each with the start of its range.
+async fn guards(member: &Visit) -> Result<Vec<(Bytes, Guard)>, BackupError> {
     let mut guards = Vec::new();
     let add = |_: &Found, row: protocol::Row| {
         guards.push((row.key.slice(1..), decode::<Guard>(&row.value)?));
         Ok(())
     };
     Part::whole(member).each(Space::Guard, add).await?;
-    let mut claims = Vec::new();
-    for (start, guard) in guards.into_iter().filter(|(_, guard)| guard.epoch != Guard::VACANT) {
+    Ok(guards)
+}
+
+/// A load that was given up may have left guards, and rows, in a shard that has served since.
+fn may_have_served(member: &Visit, guard: &Guard) -> bool {
+    let generation = member.account.tenure.generation;
+    guard.epoch != Guard::VACANT && !(generation > 0 && is_loading(guard, generation))
+}
+
+/// The ranges that `member` has guards for.
+async fn claims(member: &Visit) -> Result<Vec<Part>, BackupError> {
+    let (guards, mut claims) = (guards(member).await?, Vec::new());
+    for (start, guard) in guards.into_iter().filter(|(_, guard)| may_have_served(member, guard)) {
         let standing = if has_leftovers(member, guard.epoch).await? {
             Standing::GivenUp
         } else {

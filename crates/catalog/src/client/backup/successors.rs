@@ -7,17 +7,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use keelhaul_model::chunk::{Chunk, Layout};
-use keelhaul_model::column::Column;
+use keelhaul_model::chunk::Layout;
 use prost::Message;
 
 use super::file::{Reader, Row};
+use super::remains::{are_gone, are_listed_gone};
 use super::versions::VersionRows;
 use super::{Backup, BackupError};
 use crate::format::keys::{NamePosition, Space};
 use crate::format::records::{Kept, Receipt, Record};
 use crate::format::{decode, encode};
-use crate::transport::recovery::{Request, Visit};
+use crate::transport::recovery::Visit;
 use crate::{Error, Referrer};
 
 /// The backup is read once for each so many fingerprints, which take about 300 MiB.
@@ -54,48 +54,18 @@ fn fingerprints(layout: &Layout) -> impl Iterator<Item = u64> {
     ids.filter_map(|id| Some(id.upload?.random.wrapping_add(id.sequence.into())))
 }
 
-/// Whether `nodes` have too little of some chunk to read it, for each of `objects`.
-async fn are_gone(objects: &[(Row, Record)], nodes: &[Visit]) -> Result<Vec<bool>, BackupError> {
-    let chunks_of = |(at, (_, record)): (usize, &(Row, Record))| {
-        Vec::from_iter(record.layout.extents.iter().filter_map(|it| Some((at, it.chunk?))))
-    };
-    let chunks = Vec::from_iter(objects.iter().enumerate().flat_map(chunks_of));
-    let mut pieces = vec![HashSet::new(); chunks.len()];
-    for node in nodes {
-        let (columns, mut asked) = (HashSet::<_>::from_iter(&node.account.columns), Vec::new());
-        for (at, (_, chunk)) in chunks.iter().enumerate() {
-            let held = held_as(chunk).filter(|it| columns.contains(&it.column_id().0));
-            asked.extend(held.map(|it| (at, it)));
-        }
-        for asked in asked.chunks(Request::MAX_CHUNKS) {
-            let request =
-                Request { chunks: asked.iter().map(|it| it.1).collect(), ..Request::default() };
-            let held = node.ask(&request).await.map_err(BackupError::Member)?.held;
-            for ((at, chunk), _) in asked.iter().zip(held).filter(|it| it.1) {
-                pieces[*at].insert(chunk.column_id());
-            }
-        }
-    }
-    let mut gone = vec![false; objects.len()];
-    for ((at, chunk), pieces) in chunks.iter().zip(pieces) {
-        gone[*at] |= pieces.len() < chunk.scheme().data();
-    }
-    Ok(gone)
-}
-
-/// The chunk as each column of its group knows it.
-fn held_as(chunk: &Chunk) -> impl Iterator<Item = Chunk> {
-    let (scheme, group) = (chunk.scheme(), chunk.group);
-    let columns = if scheme.is_coded() { scheme.pieces() } else { 1 };
-    (0..columns).map(move |at| {
-        let column = Column { group, position: scheme.is_coded().then_some(at as u8) };
-        Chunk { id: chunk.id, ..Chunk::default() }.in_column(column.id())
-    })
-}
-
 /// The names whose objects have lost their bytes.
 #[derive(Default)]
 pub(super) struct Successors(BTreeMap<Bytes, Replacement>);
+
+/// A name of the backup whose object may have lost its bytes.
+struct Suspect {
+    /// As the backup has it.
+    layout: Layout,
+    /// If not, only its manifests can tell.
+    is_gone: bool,
+    later: Replacement,
+}
 
 struct Replacement {
     /// The latest that is known.
@@ -118,45 +88,51 @@ impl<R: Read + Seek> Backup<R> {
     ) -> Result<usize, BackupError> {
         self.read_successions(|| stream::iter(nodes).flat_map(Visit::successions)).await?;
         if !salvages.is_empty() {
-            let mut gone = self.find_gone(nodes).await?;
+            let mut suspects = self.find_suspects(nodes).await?;
             for salvage in salvages {
-                take_later(&mut gone, salvage)?;
+                take_later(&mut suspects, salvage)?;
             }
-            let replaced = gone.into_iter().filter(|(_, (layout, it))| it.record.layout != *layout);
-            self.successors.0.extend(replaced.map(|(key, (_, it))| (key, it)));
+            for (key, Suspect { layout, is_gone, later }) in suspects {
+                if later.record.layout != layout
+                    && (is_gone || are_listed_gone(&layout, nodes).await?)
+                {
+                    self.successors.0.insert(key, later);
+                }
+            }
         }
         let extents = self.successors.0.values().flat_map(|it| &it.record.layout.extents);
         self.schemes.extend(extents.filter_map(|it| it.chunk).map(|it| (it.group, it.scheme())));
         Ok(self.successors.0.len())
     }
 
-    /// Each with the layout that it has in the backup.
-    async fn find_gone(
+    async fn find_suspects(
         &mut self,
         nodes: &[Visit],
-    ) -> Result<BTreeMap<Bytes, (Layout, Replacement)>, BackupError> {
+    ) -> Result<BTreeMap<Bytes, Suspect>, BackupError> {
         self.file.rewind()?;
-        let (mut reader, mut gone) = (Reader::start(&mut self.file)?, BTreeMap::new());
+        let (mut reader, mut suspects) = (Reader::start(&mut self.file)?, BTreeMap::new());
         let (mut objects, mut has_ended) = (Vec::new(), false);
         while !has_ended {
             match reader.next()? {
                 Some(row) if row.key[0] == Space::Object as u8 => {
-                    let record = decode(&row.value)?;
+                    let record: Record = decode(&row.value)?;
                     objects.push((row, record));
                 }
                 other => has_ended = other.is_none(),
             }
             if has_ended || objects.len() == OBJECTS_AT_ONCE {
-                let verdicts = are_gone(&objects, nodes).await?;
-                for ((row, record), _) in objects.drain(..).zip(verdicts).filter(|it| it.1) {
-                    gone.insert(
-                        row.key.clone(),
-                        (record.layout.clone(), Replacement::of(&row, record)),
-                    );
+                let layouts = Vec::from_iter(objects.iter().map(|it| &it.1.layout));
+                let verdicts = are_gone(&layouts, nodes).await?;
+                for ((row, record), is_gone) in objects.drain(..).zip(verdicts) {
+                    if is_gone || record.layout.extents.iter().any(|it| it.depth > 0) {
+                        let (layout, later) =
+                            (record.layout.clone(), Replacement::of(&row, record));
+                        suspects.insert(row.key, Suspect { layout, is_gone, later });
+                    }
                 }
             }
         }
-        Ok(gone)
+        Ok(suspects)
     }
 
     /// `pages` goes through all the successions that storage nodes keep.
@@ -219,18 +195,19 @@ impl<R: Read + Seek> Backup<R> {
     }
 }
 
-/// Gives the names that are `gone` their records in `salvage`, and the receipts of their chosen keys.
+/// Gives the `suspects` their records in `salvage`, and the receipts of their chosen keys.
 fn take_later(
-    gone: &mut BTreeMap<Bytes, (Layout, Replacement)>,
+    suspects: &mut BTreeMap<Bytes, Suspect>,
     salvage: impl Read,
 ) -> Result<(), BackupError> {
     let mut reader = Reader::start(salvage)?;
-    while !gone.is_empty()
+    while !suspects.is_empty()
         && let Some(row) = reader.next()?
     {
         let is_object = row.key[0] == Space::Object as u8;
         if (is_object || row.key[0] == Space::Receipt as u8)
-            && let Some((_, name)) = gone.get_mut(&NamePosition::within(&row.key[1..]).object())
+            && let Some(Suspect { later: name, .. }) =
+                suspects.get_mut(&NamePosition::within(&row.key[1..]).object())
         {
             if is_object {
                 name.record = decode(&row.value)?;

@@ -150,7 +150,7 @@ impl Rollbacks<'_> {
 
         let roster = world.roster.borrow().clone();
         let mut restraints = Restraints::default();
-        restraints.leaves_island = plan.replaces_token_key;
+        restraints.leaves_island = plan.leaves_island;
         let load = recovery.load(
             retired.next_generation,
             &roster,
@@ -191,7 +191,9 @@ impl Rollbacks<'_> {
             ledger,
             abandon: Vec::new(),
             stopped: Default::default(),
+            empty: Default::default(),
             backup: backup.map(inspect),
+            earlier: None,
             rebuilt: Default::default(),
             keeping,
             staying,
