@@ -341,3 +341,41 @@ async fn one_node_that_cannot_start_stops_a_recovery_and_a_restore_before_any_ch
     assert!(contents() == before);
     save(&farm, 0..1, KIB).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folders_of_an_earlier_generation_are_named_in_the_plan_and_salvaged_if_they_are_chosen() {
+    let mut farm = farm(3, 1).await;
+    let backup = crate::restores::back_up(&farm);
+    save(&farm, 0..20, KIB).await;
+    let put_back = snapshot(&farm.cluster, 0);
+    farm.cluster.recover(&["--backup", &backup]);
+    farm.cluster.wait_healthy();
+    put_back(&farm.cluster);
+    for name in members(&farm.cluster, 0) {
+        let path = farm.cluster.dir().join("nodes").join(name).join("config.toml");
+        let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["node"]["generation"] = 0.into();
+        fs::write(path, config.to_string()).unwrap();
+    }
+    let plan = refusal(&mut recover(&farm.cluster, farm.cluster.dir(), &[]));
+    assert!(plan.contains("catalog-0-2") && plan.contains("give --generation 0."), "{plan}");
+
+    // That a later generation has served does not outdate this salvage.
+    crate::interrupted::interrupt(&farm.cluster, &["--generation=0"], "waiting until");
+    let plan = farm.cluster.recover(&[]);
+    assert!(plan.contains("lacks all the confirmed writes since the last recovery"), "{plan}");
+    assert_eq!(count(&mut farm, 0..20, KIB).await, 20);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cluster_up_says_to_recover_if_every_disk_of_the_root_is_gone() {
+    let mut farm = farm(3, 1).await;
+    save(&farm, 0..1, KIB).await;
+    farm.cluster.wait_healthy();
+    farm.cluster.kill_all();
+    members(&farm.cluster, 0).iter().for_each(|name| farm.cluster.wipe(name));
+    let said = refusal(farm.cluster.command().args(["cluster", "up", farm.dir(), "--detach"]));
+    assert!(said.contains("lost their disks") && said.contains("`keelhaul recover`"), "{said}");
+    farm.cluster.recover(&[]);
+    assert_eq!(count(&mut farm, 0..1, KIB).await, 1);
+}

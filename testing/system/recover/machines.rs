@@ -251,6 +251,7 @@ async fn a_recovery_stops_if_one_more_write_is_lost_while_its_question_waits() {
             keeping: Default::default(),
             abandon: Vec::new(),
             backup: None,
+            generation: None,
             agree,
             is_asked: true,
             replace_token_key: |_| Ok(()),

@@ -135,6 +135,7 @@ fn p1_h_an_agreement_that_comes_late_does_not_cover_a_later_loss() {
         keeping: Default::default(),
         abandon: Vec::new(),
         backup: None,
+        generation: None,
         agree,
         is_asked: false,
         replace_token_key: |_| Ok(()),

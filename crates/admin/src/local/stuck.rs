@@ -2,10 +2,15 @@
 
 use std::time::Instant;
 
+use keelhaul_catalog::transport::{Remote, ShardSet};
 use keelhaul_keeper::status::Report;
+use keelhaul_mux::tls::Dialect;
+use keelhaul_node::{Pem, Role, config};
+use keelhaul_shard::member::Waiting;
 use tokio::time::timeout;
 
 use super::Cluster;
+use crate::deploy;
 use crate::timers::{ANSWER_TIMEOUT, PROCESS_TIMEOUT};
 
 /// What the root shard has said of itself.
@@ -21,21 +26,20 @@ impl std::fmt::Display for Stuck {
 impl std::error::Error for Stuck {}
 
 impl Cluster {
-    /// Fails if the root is stopped, or waits only for storage nodes that do not run or have no note.
-    /// `waits_since` is kept between calls, and says since when all of those could have answered.
+    /// Fails if the root is stopped, has lost its disks, or waits only for storage nodes that do not run or have
+    /// no note. `waits_since` is kept between calls, and says since when nothing else has held it up.
     pub(super) fn check_root(&self, waits_since: &mut Option<Instant>) -> Result<(), Stuck> {
-        let ask = || {
-            let runtime =
-                tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
-            let status = async {
-                timeout(ANSWER_TIMEOUT, self.client().ok()?.admin_status()).await.ok()?.ok()
-            };
-            serde_json::from_str::<Report>(&runtime.block_on(status)?).ok()
+        let status = async {
+            let status = self.client().ok()?.admin_status().await.ok()?;
+            serde_json::from_str::<Report>(&status).ok()
         };
-        // The caller's thread may be a runtime's.
-        let Ok(Some(report)) = std::thread::scope(|scope| scope.spawn(ask).join()) else {
-            return Ok(());
-        };
+        if ask(self.has_root_lost_its_disks()) == Some(true) {
+            let since = *waits_since.get_or_insert_with(Instant::now);
+            let advice = "Put the disks back, or run `keelhaul recover`";
+            let problem = format!("shard 0 cannot serve: {}. {advice}", Waiting::Operator);
+            return if since.elapsed() > 2 * ANSWER_TIMEOUT { Err(Stuck(problem)) } else { Ok(()) };
+        }
+        let Some(report) = ask(status) else { return Ok(()) };
         let find = |start: &str| report.problems.iter().find(|it| it.starts_with(start));
         if let Some(problem) = find("shard 0 has gone back") {
             return Err(Stuck(problem.clone()));
@@ -53,6 +57,25 @@ impl Cluster {
         }
         Ok(())
     }
+
+    /// It asks the members, since no gateway listens until the root has served.
+    async fn has_root_lost_its_disks(&self) -> Option<bool> {
+        let keeper = deploy::config_path(&self.dir, &self.topology.of(Role::Keeper).next()?.name);
+        let keelhaul_keeper::Config { node, catalog, .. } = config::load(&keeper, &[]).ok()?;
+        let tls = Pem::load(&node).ok()?.client_tls(Dialect::Node(node.generation)).ok()?;
+        let members = Remote::new(catalog.endpoints, &tls).root().members().await;
+        let reason = Waiting::Operator.to_string();
+        Some(members.iter().all(|it| it.state.as_ref().is_err_and(|it| it.contains(&reason))))
+    }
+}
+
+/// On a thread of its own, since the caller's may be a runtime's.
+fn ask<T: Send>(question: impl Future<Output = Option<T>> + Send) -> Option<T> {
+    let wait = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
+        runtime.block_on(async { timeout(ANSWER_TIMEOUT, question).await }).ok()?
+    };
+    std::thread::scope(|scope| scope.spawn(wait).join()).ok()?
 }
 
 /// Whether `name` is a word of `text`, at the end of a sentence too.

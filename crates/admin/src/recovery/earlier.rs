@@ -133,8 +133,9 @@ impl Record {
 
     /// Whether `copy` has writes that the salvage lacks.
     pub(super) fn is_behind(&self, copy: &Copy) -> bool {
-        copy.generation() == self.generation
-            && self.tips.iter().filter_map(|tip| tip.beside(copy)).all(|mark| mark < copy.tip)
+        let mut marks = self.tips.iter().filter_map(|tip| tip.beside(copy));
+        copy.generation() > self.generation
+            || copy.generation() == self.generation && marks.all(|mark| mark < copy.tip)
     }
 }
 
@@ -185,9 +186,11 @@ impl Earlier {
     }
 
     pub(super) async fn service_since(&self, survey: &Survey) -> anyhow::Result<Service> {
-        let Record { generation, begun, abandoned, .. } = &self.record;
+        let Record { begun, abandoned, .. } = &self.record;
+        // Every generation and epoch from before the salvage is below this, and every later one above.
+        let then = begun.first().map_or(0, |it| it.saturating_sub(GENERATION_GAP / 2));
         let copies = survey.copies.values().chain(&survey.rebuilt);
-        let later = Vec::from_iter(copies.filter(|it| it.generation() > *generation));
+        let later = Vec::from_iter(copies.filter(|it| it.generation() > then));
         let (mut is_root_begun, mut is_other_filled) = (false, false);
         for copy in &later {
             let filling = Salvage::filling_of(&copy.member).await?;
@@ -195,21 +198,18 @@ impl Earlier {
             is_other_filled |= copy.author().shard != 0 && filling == Filling::Filled;
         }
         let mut accounts = survey.answers.values().flatten().map(|it| &it.account);
-        let is_foreign = |other: u64| other > *generation && !begun.contains(&other);
+        let is_foreign = |other: u64| other > then && !begun.contains(&other);
         // A load ends by writing the map, and no shard is filled before the root has been begun.
         if later.iter().any(|it| it.map.is_some())
             || is_other_filled && !is_root_begun
             || is_foreign(survey.ledger.generation)
-            || accounts.any(|it| {
-                is_foreign(it.tenure.generation) || it.epoch >= generation + GENERATION_GAP
-            })
+            || accounts.any(|it| is_foreign(it.tenure.generation) || it.epoch > then)
         {
             return Ok(Service::Some);
         }
         // So the copies of the root have no map. The notes say whether that root is all there.
         let witnesses = survey.reached(Role::Storage).map(|it| &it.1.account);
-        let mut notes =
-            witnesses.filter(|it| it.tenure.generation > *generation).flat_map(|it| &it.notes);
+        let mut notes = witnesses.filter(|it| it.tenure.generation > then).flat_map(|it| &it.notes);
         let is_root_short = notes.any(|kept| {
             let mark = kept.note.as_ref().and_then(|it| it.mark).unwrap_or_default();
             kept.author.as_ref().filter(|it| it.shard == 0 && mark.write > 0).is_some_and(

@@ -32,6 +32,8 @@ pub struct Wishes<'a> {
     pub abandon: Vec<String>,
     /// To load in place of what survives.
     pub backup: Option<PathBuf>,
+    /// See [`Recovery::generation`].
+    pub generation: Option<u64>,
     /// See [`Recovery::keeping`].
     pub keeping: Keeping,
     /// Fails unless the plan is to be carried out.
@@ -62,6 +64,7 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         stopped: Default::default(),
         empty: Default::default(),
         backup,
+        generation: wishes.generation,
         earlier: Earlier::find(dir)?,
         keeping: wishes.keeping,
         staying: cluster.as_ref().map_or_else(listed, Cluster::staying_members),

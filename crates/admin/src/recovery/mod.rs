@@ -57,6 +57,8 @@ pub struct Recovery {
     pub empty: BTreeSet<String>,
     /// What is to be loaded, if not the salvage.
     pub backup: Option<Backup<()>>,
+    /// The generation whose copies are to be salvaged, if not the latest that has any.
+    pub generation: Option<u64>,
     /// One more copy of the catalog.
     pub earlier: Option<Earlier>,
     /// Where the salvage's records are to wait.

@@ -48,8 +48,9 @@ impl Plan {
     ) -> anyhow::Result<(Self, Option<Survivors>)> {
         let mut lines = silences(survey);
         let leaves_island = check_abandoned(recovery, survey, &lines)?;
-        let Findings { survivors, readable, has_catalog, replaces_token_key } =
+        let Findings { survivors, readable, has_catalog, passed_over, replaces_token_key } =
             Findings::of(recovery, survey).await?;
+        lines.extend(passed_over);
         let replaces_token_key = replaces_token_key || leaves_island;
         let losses =
             survivors.as_ref().map_or([(0, Loss::All)].into(), |it| it.record.losses.clone());

@@ -34,6 +34,8 @@ pub(super) struct Findings {
     pub(super) readable: BTreeSet<String>,
     /// See [`Plan::has_catalog`](super::Plan::has_catalog).
     pub(super) has_catalog: bool,
+    /// A line for each other generation of which there are copies.
+    pub(super) passed_over: Vec<String>,
     /// An earlier run may have begun to do so.
     pub(super) replaces_token_key: bool,
 }
@@ -61,7 +63,9 @@ impl Findings {
             Some(earlier) => earlier.service_since(survey).await?,
             None => Service::Some,
         };
+        let is_wanted = |generation| recovery.generation.is_none_or(|it| it == generation);
         let earlier = recovery.earlier.as_ref().filter(|_| service != Service::Some);
+        let earlier = earlier.filter(|it| is_wanted(it.record.generation));
         // These have only parts of loads.
         let unserved = earlier.map_or(&[][..], |it| &it.record.begun);
         let counts = |copy: &Copy| copy.tip.write > 0 && !unserved.contains(&copy.generation());
@@ -78,8 +82,9 @@ impl Findings {
         let rebuilt = survey.rebuilt.iter().filter(|it| counts(it));
         let copies = copies.map(|it| it.1).filter(|it| !is_outdone(it)).chain(rebuilt);
         // The shards of two generations are never mixed.
-        let generation = copies.clone().map(Copy::generation).max().unwrap_or(0);
-        let best = best_copies(copies.filter(|it| it.generation() == generation));
+        let generation = recovery.generation.or(copies.clone().map(Copy::generation).max());
+        let generation = generation.unwrap_or(0);
+        let best = best_copies(copies.clone().filter(|it| it.generation() == generation));
         let members = Vec::from_iter(best.iter().map(|it| it.member.clone()));
         let mut salvage = Salvage::of(&members).await?;
 
@@ -100,7 +105,8 @@ impl Findings {
         };
         let mut survivors = match (earlier.filter(is_better), salvage) {
             (Some(earlier), _) => {
-                check_none_is_ahead(recovery, survey, earlier)?;
+                let is_weighed = |copy: &Copy| counts(copy) && is_wanted(copy.generation());
+                check_none_is_ahead(recovery, survey, earlier, is_weighed)?;
                 let source = Source::Earlier { is_in_stores: earlier.is_in_stores()? };
                 Some(Survivors { source, record: earlier.record.clone() })
             }
@@ -127,7 +133,9 @@ impl Findings {
             record.lines.push(MAY_HAVE_SERVED.into());
         }
         let replaces_token_key = earlier.is_some_and(|it| it.record.replaces_token_key);
-        Ok(Self { survivors, readable, has_catalog, replaces_token_key })
+        let chosen = survivors.as_ref().map_or(generation, |it| it.record.generation);
+        let passed_over = describe_passed_over(copies.filter(|it| it.generation() != chosen));
+        Ok(Self { survivors, readable, has_catalog, passed_over, replaces_token_key })
     }
 }
 
@@ -140,12 +148,13 @@ fn check_none_is_ahead(
     recovery: &Recovery,
     survey: &Survey,
     earlier: &Earlier,
+    is_weighed: impl Fn(&Copy) -> bool,
 ) -> anyhow::Result<()> {
-    let is_ahead = |copy: &Copy| copy.tip.write > 0 && earlier.record.is_behind(copy);
+    let is_ahead = |copy: &Copy| is_weighed(copy) && earlier.record.is_behind(copy);
     let members = survey.copies.iter().filter(|it| is_ahead(it.1)).map(|it| it.0);
     let witnesses = survey.reached(Role::Storage).filter(|(_, it)| {
-        it.account.tenure.generation == earlier.record.generation
-            && survey.rebuilt.iter().any(is_ahead)
+        let is_its = |copy: &&Copy| copy.generation() == it.account.tenure.generation;
+        survey.rebuilt.iter().filter(is_its).any(is_ahead)
     });
     let ahead = members.chain(witnesses.map(|it| it.0));
     let names = survey.names(ahead.filter(|it| !recovery.abandons(it, &survey.ledger.posts[*it])));
@@ -157,6 +166,18 @@ fn check_none_is_ahead(
         earlier.path.display()
     );
     Ok(())
+}
+
+fn describe_passed_over<'a>(copies: impl Iterator<Item = &'a Copy>) -> Vec<String> {
+    let mut names = BTreeMap::<_, Vec<_>>::new();
+    copies.for_each(|it| names.entry(it.generation()).or_default().push(&*it.member.account.name));
+    let line = |(generation, names): (u64, Vec<&str>)| {
+        format!(
+            "Copies of generation {generation} are passed over: {}. To salvage only those, give --generation {generation}.",
+            names.join(", ")
+        )
+    };
+    names.into_iter().map(line).collect()
 }
 
 /// Whether any of the members' `copies` has a cluster map, or keys that the backup would replace.

@@ -91,6 +91,7 @@ async fn restore(BackupArgs { file, keeper_config }: BackupArgs) -> anyhow::Resu
         Wishes {
             abandon: Vec::new(),
             backup: Some(file),
+            generation: None,
             keeping: Default::default(),
             agree,
             is_asked: false,

@@ -21,6 +21,9 @@ pub(crate) struct Args {
     /// Take every shard back to this file of `catalog backup`, in place of what survives
     #[arg(long, value_name = "FILE")]
     backup: Option<PathBuf>,
+    /// Salvage the copies of this generation, though there are some of a later one
+    #[arg(long, value_name = "N", conflicts_with = "backup")]
+    generation: Option<u64>,
     /// Where the records wait to be loaded [default: `stores` if they take 1 GiB or more]
     #[arg(long, value_name = "WHERE", conflicts_with = "backup")]
     salvage: Option<Salvage>,
@@ -34,7 +37,9 @@ enum Salvage {
     Stores,
 }
 
-pub(crate) async fn run(Args { dir, yes, abandon, backup, salvage }: Args) -> anyhow::Result<()> {
+pub(crate) async fn run(
+    Args { dir, yes, abandon, backup, generation, salvage }: Args,
+) -> anyhow::Result<()> {
     let keeping = match salvage {
         None => Keeping::BySize,
         Some(Salvage::File) => Keeping::File,
@@ -48,7 +53,7 @@ pub(crate) async fn run(Args { dir, yes, abandon, backup, salvage }: Args) -> an
     };
     recovery::recover(
         &dir,
-        Wishes { abandon, backup, keeping, agree, is_asked: !yes, replace_token_key },
+        Wishes { abandon, backup, generation, keeping, agree, is_asked: !yes, replace_token_key },
     )
     .await
 }

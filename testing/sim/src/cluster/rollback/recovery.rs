@@ -193,6 +193,7 @@ impl Rollbacks<'_> {
             stopped: Default::default(),
             empty: Default::default(),
             backup: backup.map(inspect),
+            generation: None,
             earlier: None,
             rebuilt: Default::default(),
             keeping,
