@@ -54,6 +54,8 @@ class Recovery:
         self.installed = generation_of(self.farm.all("keeper")[0])
         if "--backup" not in options and nemesis.kind in MAY_KEEP_STORES:
             self.options += (f"--salvage={nemesis.random.choice(['file', 'stores', 'stores'])}",)
+        if "--abandon" not in options and (unheard := [it.name for it in asleep if it.has_disk]):
+            self.options += ("--abandon", ",".join(unheard))
         self.said: list[str] = []
 
     def install(self) -> None:

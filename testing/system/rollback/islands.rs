@@ -55,7 +55,9 @@ fn forget_a_shard<'a>(cluster: &'a Harness, sleepers: &[&str]) -> (Deployment<'a
     override_shard(cluster, ROOT);
     cluster.launch(&storage);
     let deployment = Deployment::of(cluster);
-    let plan = deployment.recover(&[], sleepers);
+    let unheard = sleepers.iter().filter(|it| it.starts_with("storage"));
+    let options = Vec::from_iter(unheard.flat_map(|it| ["--abandon", it]));
+    let plan = deployment.recover(&options, sleepers);
     assert!(!plan.contains("shard 0: kept"), "{plan}");
     (deployment, client)
 }
