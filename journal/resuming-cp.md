@@ -50,6 +50,16 @@ it sent 37% again, and 100% before. A part stops asking once another process has
 The record is not synced, nor is the draft before it is recorded. After a power cut it may claim bytes that never reached the disk. So the next run reads those ranges, and joins their checksums with those of what it
 fetches. If the whole is not the object's, it starts afresh. A record at the end of the draft would have saved a file, but a drive with no sparse files would first have filled the draft with zeros.
 
-The draft's name can be foreseen, so it is never opened through a link, and is locked. A second download to the same file takes a random name, and does not resume.
+The record's name can be foreseen, so it is never opened through a link, and is locked. A second download to the same file does not resume.
+
+At first the draft had a fixed name too, which [lost data](bugs/download-puts-another-draft-in-place.md). Now the record names it.
+
+| Option | Verdict |
+|---|---|
+| Check the inode before the rename | It narrows one race, and two machines still write into one file. |
+| Take the old draft by renaming it | It costs nothing, but its writer may be alive, and keeps a descriptor of what becomes the user's file. So does anyone who opened it under its old mode. |
+| Copy it, and punch holes in the old one meanwhile | That needs no room. But if its writer has just linked it into place, the holes are in the user's file. |
+| Never resume | The least code, and it takes back a promise. |
+| **Copy its ranges into a new draft, and remove it** | Chosen. If the disk fills meanwhile, the rest is fetched again. |
 
 **Topic:** Clients and the S3 front. A key that resumed would also have made a later copy do nothing.

@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::{Read, copy};
 use std::net::{TcpListener, TcpStream};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::process::Child;
 use std::thread;
 use std::time::Duration;
@@ -198,4 +198,67 @@ fn p4_d_a_download_keeps_nothing_of_an_object_that_has_been_replaced() {
     shell.ok(UP);
     shell.ok(DOWN);
     assert_has_only(&shell, &newer);
+}
+
+/// Its link is so slow that it is caught with its draft half made, and it is left paused there.
+fn paused_download(shell: &Shell, line: &str) -> Child {
+    let copy = shell.spawn(&on_a_link(shell, line, 2 * SIZE, Duration::from_millis(10)));
+    wait_until("some has come", || {
+        let mut files = fs::read_dir(shell.path("down")).into_iter().flatten().flatten();
+        files.any(|it| it.metadata().is_ok_and(|it| it.len() > MIB as u64))
+    });
+    kill_process(Pid::from_child(&copy), Signal::STOP).unwrap();
+    copy
+}
+
+#[test]
+fn a_move_whose_draft_was_removed_puts_no_other_draft_in_place_and_keeps_its_object() {
+    let (shell, master) = (Shell::new(), random_bytes(1, SIZE));
+    shell.write("master", &master);
+    shell.ok(UP);
+    let line = "mv kh://farm/master down/master";
+    let mut first = paused_download(&shell, line);
+    fs::remove_dir_all(shell.path("down")).unwrap();
+    stop(paused_download(&shell, line), Signal::KILL);
+    kill_process(Pid::from_child(&first), Signal::CONT).unwrap();
+    assert!(!first.wait().unwrap().success() && !shell.path("down/master").exists());
+    shell.ok(line);
+    assert_has_only(&shell, &master);
+}
+
+#[test]
+fn a_sync_that_deletes_goes_on_from_its_draft_and_takes_no_object_for_one() {
+    let (shell, master, _) = interrupted_download(Signal::TERM);
+    for (name, _) in shell.tree("down").into_iter().filter(|it| it.0.as_os_str() != "master") {
+        shell.ok(&format!("cp /proc/version kh://farm/{}", name.display()));
+    }
+    assert!(moved_by(&shell, "downloaded", "sync kh://farm down --delete") < SIZE - 30 * MIB);
+    assert_has_only(&shell, &master);
+    shell.ok("cp -r kh://farm/ down");
+    assert_has_only(&shell, &master);
+}
+
+#[test]
+fn a_download_does_not_get_the_mode_of_the_draft_that_it_goes_on_from() {
+    let (shell, _, draft) = interrupted_download(Signal::TERM);
+    draft.set_permissions(fs::Permissions::from_mode(0o777)).unwrap();
+    fs::remove_file(shell.path("down/master")).unwrap();
+    shell.ok(DOWN);
+    let mode = |name| fs::metadata(shell.path(name)).unwrap().permissions().mode();
+    assert_eq!(mode("down/master"), mode("master"));
+}
+
+#[test]
+fn p2_c_an_upload_that_goes_on_from_its_last_part_is_still_held_to_its_size() {
+    let shell = Shell::new();
+    shell.write("master", random_bytes(1, 33 * MIB));
+    let copy = shell.spawn(&on_a_rationed_link(&shell, UP, 24 * MIB));
+    wait_until("the last part is saved", || {
+        let uploads = shell.ok("upload ls kh://farm");
+        let parts = |id| shell.ok(&format!("upload ls kh://farm/master --upload {id}"));
+        uploads.split_whitespace().nth(1).is_some_and(|id| !parts(id).is_empty())
+    });
+    stop(copy, Signal::KILL);
+    shell.fails(&format!("{UP} --size 60MiB"), 1, "size");
+    shell.fails("stat kh://farm/master", 3, "not found");
 }

@@ -196,6 +196,11 @@ impl Multipart {
         // This is where a file says that it has changed.
         expect_end(source.clone(), size).await?;
         let whole = BodySum::of_parts(&parts);
+        // A part that an earlier call has saved need only match what the source still has.
+        if whole.size != size {
+            let why = format!("it has {} bytes, and not {size}", whole.size);
+            return Err(Error::new(ErrorKind::SizeMismatch, why));
+        }
         source.clone().confirm(whole.checksum).await.map_err(Error::source_failed)?;
         Ok(parts)
     }

@@ -1,9 +1,9 @@
 //! The local end of a copy: files, and the standard streams.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, BufRead, BufReader, IoSlice, Write};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -28,7 +28,7 @@ pub(super) const DRAFT: (&str, &str) = (".keelhaul-", ".part");
 
 /// Where a download is written, until it is whole.
 pub(super) enum Staged<'a> {
-    /// A file beside `dest`, which is removed if this is dropped, unless it is `resumable`. It gets its
+    /// A new file beside `dest`, with a name that no other download has. It is removed if this is dropped, unless it is `resumable`. It gets its
     /// `permissions` once it is whole.
     Beside {
         file: NamedTempFile,
@@ -65,27 +65,17 @@ impl<'a> Staged<'a> {
                 Err(_) => None,
             };
             let mode = old.as_ref().map_or(0o666, |it| it.mode() & 0o777);
-            let (file, resumable) = match Resumable::open(dest, info, mode) {
-                Some((resumable, file, path)) => {
-                    let mut file = NamedTempFile::from_parts(file, TempPath::try_from_path(path)?);
-                    file.disable_cleanup(true);
-                    (file, Some(resumable))
-                }
-                None => {
-                    let mut builder = tempfile::Builder::new();
-                    builder
-                        .prefix(DRAFT.0)
-                        .suffix(DRAFT.1)
-                        .permissions(Permissions::from_mode(mode));
-                    (builder.tempfile_in(files::folder_of(dest))?, None)
-                }
-            };
+            let resumable = Resumable::open(dest, info);
+            let path = resumable.as_ref().map_or_else(|| draft_beside(dest), Resumable::draft_path);
+            let mut options = File::options();
+            let file =
+                options.read(true).write(true).create_new(true).mode(mode | 0o600).open(&path)?;
+            let mut file = NamedTempFile::from_parts(file, TempPath::try_from_path(path)?);
+            file.disable_cleanup(resumable.is_some());
             let permissions = old.map(|old| {
                 // Only root may give a file away, but others may choose among their groups.
                 _ = fchown(file.as_file(), None, Some(old.gid()));
                 _ = fchown(file.as_file(), Some(old.uid()), None);
-                // An earlier download may have made it with wider ones.
-                _ = file.as_file().set_permissions(Permissions::from_mode(mode | 0o600));
                 Permissions::from_mode(mode)
             });
             Ok(Self::Beside { file, resumable, permissions, dest, may_replace })
@@ -102,7 +92,10 @@ impl<'a> Staged<'a> {
             Self::Beside { file, resumable, .. } => (file.as_file(), resumable.as_ref()),
             Self::Direct(file) => return drain(download, file, bar).await.map(|()| true),
         };
-        let has = resumable.map(Resumable::has).unwrap_or_default();
+        let has = match resumable {
+            Some(resumable) => resumable.take_over(file).await?,
+            None => Vec::new(),
+        };
         bar.inc(has.iter().map(|range| range.end - range.start).sum());
         let (bar, progress) = (bar.clone(), resumable.map(|it| it.progress.clone()));
         let written = move |range: std::ops::Range<u64>| {
@@ -133,6 +126,10 @@ impl<'a> Staged<'a> {
         })?;
         let mut spellings = Spellings::lock().await;
         block_in_place(move || {
+            ensure!(
+                is_at(file.as_file(), file.path()),
+                "its draft has been removed or replaced, perhaps by another download to the same file"
+            );
             spellings.expect_own(dest, object)?;
             if let Some(file) = take_if_free(file, dest)? {
                 ensure!(may_replace, exists());
@@ -163,7 +160,12 @@ fn exists() -> anyhow::Error {
     keelhaul_model::Error::new(ErrorKind::ConditionFailed, "the file exists").into()
 }
 
-/// A name for `path` on its way out.
+pub(super) fn is_at(file: &File, path: &Path) -> bool {
+    let identity = |it: io::Result<Metadata>| it.ok().map(|it| (it.dev(), it.ino()));
+    identity(file.metadata()).is_some_and(|it| Some(it) == identity(fs::symlink_metadata(path)))
+}
+
+/// A name for `path` on its way in or out.
 pub(super) fn draft_beside(path: &Path) -> PathBuf {
     path.with_file_name(format!("{}{:016x}{}", DRAFT.0, rand::random::<u64>(), DRAFT.1))
 }

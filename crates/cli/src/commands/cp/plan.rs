@@ -250,7 +250,9 @@ fn list(
         let is_marker = name.ends_with('/') && object.as_ref().is_some_and(|o| o.size == 0);
         let is_admitted = patterns.admit(name.strip_prefix(&prefix).unwrap_or(name));
         let is_needless = is_marker && (is_download || is_to_bucket && *name == prefix);
-        future::ready(is_admitted && !is_needless)
+        // Another tool may have uploaded one, and it must not pass for a download's own.
+        let is_draft = is_download && local::is_draft(name.as_ref());
+        future::ready(is_admitted && !is_needless && !is_draft)
     };
     let entries = client.list(&folder.bucket, folder.as_prefix()).try_filter(is_wanted);
     let pairs = entries.map(move |entry| {

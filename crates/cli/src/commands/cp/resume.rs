@@ -1,11 +1,12 @@
-//! What an interrupted download leaves for the next one to the same file: its draft, and beside that a
-//! record of the ranges that it has.
+//! What an interrupted download leaves for the next one to the same file: its draft, and a record that names
+//! that draft and the ranges that it has.
 //!
-//! Neither is synced, and neither is trusted. The next download reads those ranges, and holds the whole
-//! file to the object's checksum.
+//! Only the record's name can be foreseen. Every download writes a new draft, and copies into it what the last one
+//! has. So a writer that is still alive, as on another machine that shares the drive but not its locks, cannot
+//! reach another's file. Nothing is trusted: the download holds the whole file to the object's checksum.
 
-use std::fs::{self, File, Metadata};
-use std::io::{self, BufReader};
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::ops::Range;
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -17,8 +18,9 @@ use keelhaul_model::checksum::BodySum;
 use keelhaul_node::files;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::task::{block_in_place, spawn_blocking};
 
-use super::local::DRAFT;
+use super::local::{DRAFT, is_at};
 
 /// A smaller download starts afresh, and leaves nothing.
 const LEAST_BYTES: u64 = 32 << 20;
@@ -29,16 +31,19 @@ const RECORD_EVERY: u64 = 4 << 20;
 /// Each takes a stream. Only a record that has been tampered with has more.
 const MOST_RANGES: usize = 256;
 
-/// A draft that this process has locked. Dropping it keeps the draft, if that is worth going on from.
+/// A command that is told to stop copies at most so much more from the last draft.
+const COPY_STEP: u64 = 32 << 20;
+
+/// A record that this process has locked. Dropping it keeps a draft, if that is worth going on from.
 pub(super) struct Resumable {
-    draft: File,
-    path: PathBuf,
+    dest: PathBuf,
+    /// That of this download's draft.
+    id: u64,
     pub(super) progress: Arc<Progress>,
 }
 
 pub(super) struct Progress {
     file: File,
-    path: PathBuf,
     /// With the bytes that have come since it was saved.
     record: Mutex<(Record, u64)>,
 }
@@ -47,69 +52,118 @@ pub(super) struct Progress {
 struct Record {
     /// The object's size and checksum.
     object: (u64, u64),
+    /// The id of the draft that has the ranges. That of release 0.2.0 has none.
+    draft: Option<u64>,
+    /// That of a draft into which they are being copied.
+    next: Option<u64>,
     /// In order, and apart.
     has: Vec<Range<u64>>,
 }
 
 impl Resumable {
-    /// The draft of `object` for `dest`, with its path. There is none if the object is small, or another
-    /// download has that draft. Whatever an earlier one has left of another object is removed.
-    pub(super) fn open(
-        dest: &Path,
-        object: &ObjectInfo,
-        mode: u32,
-    ) -> Option<(Self, File, PathBuf)> {
-        let mut name = BodySum::default();
-        name.update(dest.file_name()?.as_bytes());
-        let beside = |kind| format!("{}{:016x}{kind}{}", DRAFT.0, name.checksum, DRAFT.1);
-        let [path, record_path] = ["-draft", "-record"].map(|it| dest.with_file_name(beside(it)));
-        let is_large = object.size >= LEAST_BYTES;
-        let draft = open_own(&path, dest, is_large.then_some(mode | 0o600))?;
-        match draft.try_lock() {
+    /// There is none if `object` is small, or another download to `dest` has the record. Whatever an earlier
+    /// one has left of another object is removed.
+    pub(super) fn open(dest: &Path, object: &ObjectInfo) -> Option<Self> {
+        let (path, is_large) = (beside(dest, None, "record"), object.size >= LEAST_BYTES);
+        let file = open_own(&path, dest, is_large)?;
+        match file.try_lock() {
             Ok(()) => {}
             Err(fs::TryLockError::WouldBlock) => return None,
-            // Where nothing can be locked, no download has a draft of this name.
+            // Where nothing can be locked, no download has a record.
             Err(_) => return fs::remove_file(&path).ok().and(None),
         }
-        // Its last holder may have renamed it into place meanwhile.
-        if !is_at(&draft, &path) {
+        // Its last holder may have removed it meanwhile.
+        if !is_at(&file, &path) {
             return None;
         }
-        let Some(file) = open_own(&record_path, dest, Some(0o600)) else {
-            return fs::remove_file(&path).ok().and(None);
-        };
-        let (object, length) = ((object.size, object.checksum), draft.metadata().ok()?.len());
-        let record = Record::read(&file)
-            .filter(|it| it.object == object && it.fits(length) && length <= object.0)
-            .unwrap_or(Record { object, has: Vec::new() });
-        let progress = Progress { file, path: record_path, record: Mutex::new((record, 0)) };
-        let resumable = Self { draft, path: path.clone(), progress: progress.into() };
-        if resumable.has().is_empty() {
-            resumable.draft.set_len(0).ok()?;
+        let (mut record, id) = (Record::read(&file).unwrap_or_default(), rand::random());
+        record.next.replace(id).into_iter().for_each(|it| remove_draft(dest, Some(it)));
+        if record.object != (object.size, object.checksum) || !record.fits() || !is_large {
+            (record.object, record.has) = ((object.size, object.checksum), Vec::new());
         }
-        let file = resumable.draft.try_clone().ok().filter(|_| is_large)?;
-        Some((resumable, file, path))
+        let progress = Arc::new(Progress { file, record: Mutex::new((record, 0)) });
+        let resumable = Some(Self { dest: dest.into(), id, progress }).filter(|_| is_large)?;
+        // Before the draft is made, so that a kill leaves none that the next download cannot find.
+        resumable.progress.save(&resumable.progress.record.lock().0).ok()?;
+        Some(resumable)
     }
 
-    pub(super) fn has(&self) -> Vec<Range<u64>> {
-        self.progress.record.lock().0.has.clone()
+    /// Where this download is to make its draft.
+    pub(super) fn draft_path(&self) -> PathBuf {
+        beside(&self.dest, Some(self.id), "draft")
+    }
+
+    /// Copies into the new `draft` what the last one has, as far as that can be done, and removes the last one.
+    /// Gives the ranges that `draft` then has.
+    pub(super) async fn take_over(&self, draft: &File) -> io::Result<Vec<Range<u64>>> {
+        let (last, ranges) = {
+            let record = &self.progress.record.lock().0;
+            (record.draft, record.has.clone())
+        };
+        let path = beside(&self.dest, last, "draft");
+        let mut copied = Record::default();
+        if let Some(from) = block_in_place(|| open_own(&path, &self.dest, false)) {
+            let steps = |it: Range<u64>| {
+                it.clone().step_by(COPY_STEP as usize).map(move |at| at..it.end.min(at + COPY_STEP))
+            };
+            for step in ranges.into_iter().flat_map(steps) {
+                let (from, to) = (from.try_clone()?, draft.try_clone()?);
+                // On a disk that is too full for both, the rest is fetched once the last draft has gone.
+                let Ok(step) = spawn_blocking(move || copy(from, to, step)).await? else { break };
+                copied.add(step);
+            }
+        }
+        block_in_place(|| {
+            remove_draft(&self.dest, last);
+            let record = &mut self.progress.record.lock().0;
+            (record.draft, record.has) = (record.next.take(), copied.has.clone());
+            _ = self.progress.save(record);
+        });
+        Ok(copied.has)
     }
 
     /// Nothing is to be kept: the draft is whole, or is of no use.
     pub(super) fn forget(&self) {
-        self.progress.record.lock().0 = Record::default();
+        let record = &mut self.progress.record.lock().0;
+        (record.object, record.has) = Default::default();
     }
 }
 
 impl Drop for Resumable {
     fn drop(&mut self) {
-        let record = &self.progress.record.lock().0;
+        let record = &mut self.progress.record.lock().0;
+        record.next.take().into_iter().for_each(|it| remove_draft(&self.dest, Some(it)));
         if record.has.is_empty() || self.progress.save(record).is_err() {
-            _ = fs::remove_file(&self.progress.path);
-            if is_at(&self.draft, &self.path) {
-                _ = fs::remove_file(&self.path);
+            remove_draft(&self.dest, record.draft);
+            let path = beside(&self.dest, None, "record");
+            if is_at(&self.progress.file, &path) {
+                _ = fs::remove_file(path);
             }
         }
+    }
+}
+
+/// A record can name no file but a draft of its own `dest`.
+fn beside(dest: &Path, id: Option<u64>, kind: &str) -> PathBuf {
+    let mut name = BodySum::default();
+    name.update(dest.file_name().unwrap_or_default().as_bytes());
+    let id = id.map(|it| format!("{it:016x}")).unwrap_or_default();
+    dest.with_file_name(format!("{}{:016x}{id}-{kind}{}", DRAFT.0, name.checksum, DRAFT.1))
+}
+
+fn remove_draft(dest: &Path, id: Option<u64>) {
+    _ = fs::remove_file(beside(dest, id, "draft"));
+}
+
+/// The kernel does it, and shares the blocks where the file system can.
+fn copy(mut from: File, mut to: File, range: Range<u64>) -> io::Result<Range<u64>> {
+    from.seek(SeekFrom::Start(range.start))?;
+    to.seek(SeekFrom::Start(range.start))?;
+    let copied = io::copy(&mut from.take(range.end - range.start), &mut to)?;
+    if copied == range.end - range.start {
+        Ok(range)
+    } else {
+        Err(io::ErrorKind::UnexpectedEof.into())
     }
 }
 
@@ -135,15 +189,15 @@ impl Progress {
 
 impl Record {
     fn read(file: &File) -> Option<Self> {
-        let text = BufReader::new(io::Read::take(file, 64 * MOST_RANGES as u64));
+        let text = BufReader::new(file.take(64 * MOST_RANGES as u64));
         serde_json::Deserializer::from_reader(text).into_iter().next()?.ok()
     }
 
-    fn fits(&self, length: u64) -> bool {
+    fn fits(&self) -> bool {
         let ends = self.has.iter().flat_map(|it| [it.start, it.end]);
         self.has.len() <= MOST_RANGES
             && ends.clone().is_sorted_by(|a, b| a < b)
-            && ends.last().is_none_or(|end| end <= length)
+            && ends.last().is_none_or(|end| end <= self.object.0)
     }
 
     fn add(&mut self, range: Range<u64>) {
@@ -156,14 +210,12 @@ impl Record {
     }
 }
 
-/// Opens the file at `path`, or makes it if it has a `mode` for that. Its name can be foreseen, so one
+/// Opens the file at `path`, or makes it if it `may_create`. Others can learn its name, so one
 /// that exists must belong to someone who could replace `dest` anyway.
-fn open_own(path: &Path, dest: &Path, mode: Option<u32>) -> Option<File> {
+fn open_own(path: &Path, dest: &Path, may_create: bool) -> Option<File> {
     let mut options = File::options();
     options.read(true).write(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK);
-    if let Some(made) =
-        mode.and_then(|it| options.clone().create_new(true).mode(it).open(path).ok())
-    {
+    if may_create && let Ok(made) = options.clone().create_new(true).mode(0o600).open(path) {
         return Some(made);
     }
     let file = options.open(path).ok()?;
@@ -175,11 +227,6 @@ fn open_own(path: &Path, dest: &Path, mode: Option<u32>) -> Option<File> {
     (found.is_file() && found.nlink() == 1 && is_trusted).then_some(file)
 }
 
-fn is_at(file: &File, path: &Path) -> bool {
-    let identity = |it: io::Result<Metadata>| it.ok().map(|it| (it.dev(), it.ino()));
-    identity(file.metadata()).is_some_and(|it| Some(it) == identity(fs::symlink_metadata(path)))
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -188,50 +235,64 @@ mod tests {
         ObjectInfo { size, checksum, ..ObjectInfo::default() }
     }
 
-    /// A folder in which a download to `film` has been interrupted.
-    fn interrupted() -> (tempfile::TempDir, PathBuf) {
+    /// Begins a download to `dest`, and says what its draft has.
+    async fn begin(dest: &Path, object: &ObjectInfo) -> Option<(Resumable, File, Vec<Range<u64>>)> {
+        let resumable = Resumable::open(dest, object)?;
+        let draft = File::create_new(resumable.draft_path()).unwrap();
+        let has = resumable.take_over(&draft).await.unwrap();
+        Some((resumable, draft, has))
+    }
+
+    /// A folder in which a download to `film` has been interrupted, and the path of its draft.
+    async fn interrupted() -> (tempfile::TempDir, PathBuf, PathBuf) {
         let folder = tempfile::tempdir().unwrap();
         let dest = folder.path().join("film");
-        let (first, file, _) = Resumable::open(&dest, &object(LEAST_BYTES, 7), 0o644).unwrap();
-        file.set_len(900).unwrap();
+        let (first, file, _) = begin(&dest, &object(LEAST_BYTES, 7)).await.unwrap();
+        file.write_all_at(&[1; 900], 0).unwrap();
         [500..600, 0..100, 100..200, 600..900].into_iter().for_each(|it| first.progress.add(it));
-        (folder, dest)
+        (folder, dest, first.draft_path())
     }
 
-    #[test]
-    fn a_draft_is_taken_up_by_one_download_of_the_same_object() {
-        let (_folder, dest) = interrupted();
-        let open = || Resumable::open(&dest, &object(LEAST_BYTES, 7), 0o644);
-        let second = open().unwrap();
-        assert_eq!(second.0.has(), [0..200, 500..900]);
-        assert!(open().is_none());
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_draft_is_taken_up_by_one_download_of_the_same_object_and_its_writer_is_shut_out() {
+        let (_folder, dest, path) = interrupted().await;
+        let writer = File::options().write(true).open(&path).unwrap();
+        // One that stops before it has copied them loses none.
+        drop(Resumable::open(&dest, &object(LEAST_BYTES, 7)));
+        let (second, _, has) = begin(&dest, &object(LEAST_BYTES, 7)).await.unwrap();
+        assert_eq!(has, [0..200, 500..900]);
+        assert!(Resumable::open(&dest, &object(LEAST_BYTES, 7)).is_none());
+
+        writer.write_all_at(&[2; 900], 0).unwrap();
+        assert_eq!(
+            fs::read(second.draft_path()).unwrap(),
+            [&[1; 200][..], &[0; 300], &[1; 400]].concat()
+        );
+        assert!(!path.exists());
     }
 
-    #[test]
-    fn a_draft_of_another_object_is_removed() {
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_draft_of_another_object_is_removed() {
         for other in [object(LEAST_BYTES, 8), object(5, 7)] {
-            let (folder, dest) = interrupted();
-            let opened = Resumable::open(&dest, &other, 0o644);
-            assert!(
-                opened
-                    .is_none_or(|it| it.0.has().is_empty() && it.1.metadata().unwrap().len() == 0)
-            );
+            let (folder, dest, _) = interrupted().await;
+            let opened = begin(&dest, &other).await;
+            assert!(opened.is_none_or(|it| it.2.is_empty() && it.1.metadata().unwrap().len() == 0));
             assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
         }
     }
 
-    #[test]
-    fn a_link_in_place_of_a_draft_is_not_written_through() {
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_link_in_place_of_a_draft_or_a_record_is_not_followed() {
         let links: [fn(PathBuf, PathBuf) -> io::Result<()>; 2] =
             [std::os::unix::fs::symlink, fs::hard_link];
-        for link in links {
-            let (folder, dest) = interrupted();
-            let path = Resumable::open(&dest, &object(LEAST_BYTES, 7), 0o644).unwrap().2;
-            let precious = folder.path().join("precious");
+        for (link, is_record) in links.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let (folder, dest, draft) = interrupted().await;
+            let path = if is_record { beside(&dest, None, "record") } else { draft };
+            let (precious, bytes) = (folder.path().join("precious"), fs::read(&path).unwrap());
             fs::rename(&path, &precious).unwrap();
             link(precious.clone(), path).unwrap();
-            assert!(Resumable::open(&dest, &object(LEAST_BYTES, 8), 0o644).is_none());
-            assert_eq!(fs::metadata(precious).unwrap().len(), 900);
+            assert!(begin(&dest, &object(LEAST_BYTES, 7)).await.is_none_or(|it| it.2.is_empty()));
+            assert_eq!(fs::read(precious).unwrap(), bytes);
         }
     }
 }

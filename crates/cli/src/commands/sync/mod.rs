@@ -150,6 +150,9 @@ impl Synchronizer {
                 patterns.admit(name) && !(needs_none(name) && item.is_marker(name))
             });
         }
+        if matches!(self.dest, Side::Disk(_)) {
+            wanted.retain(|name, _| !cp::local::is_draft(name.as_ref()));
+        }
         Ok(Stock { wanted, found, unseen })
     }
 

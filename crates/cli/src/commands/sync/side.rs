@@ -151,7 +151,7 @@ async fn walk(root: PathBuf, patterns: Patterns, is_source: bool) -> anyhow::Res
         let mut inventory = Inventory::new();
         for entry in Walk::new(&root, &patterns, is_source) {
             let (path, item) = match entry? {
-                (path, _) if is_source && local::is_draft(&path) => continue,
+                (path, _) if local::is_draft(&path) => continue,
                 (path, Found::File { size }) => (path, Item::File { size }),
                 // A link to nowhere fails alone, and only if the patterns choose it.
                 (path, Found::Special | Found::LinkToNowhere(_)) => (path, Item::Special),
