@@ -65,22 +65,7 @@ impl Plan {
             ));
         }
         match (&recovery.backup, &survivors) {
-            (Some(Backup { map, objects, .. }), _) => {
-                let age_ms =
-                    now_ms().saturating_sub(map.keeper.restored.unwrap_or_default().backup_ms);
-                lines.push(format!(
-                    "Every shard goes back to the backup, which has {objects} objects and is {} old. \
-                     All later writes are lost.",
-                    Time::secs(age_ms / 1000)
-                ));
-                lines.extend(source.map(|source| match source {
-                    Source::Earlier { is_in_stores: true } => {
-                        "Its records are in the members' stores, so this restore cannot be undone, and keeps no \
-                         later version or retention. To avoid that, first run `recover` with no backup."
-                    }
-                    _ => "What survives is saved first. All that is revoked, private or locked in it stays so.",
-                }.to_owned()));
-            }
+            (Some(backup), _) => lines.extend(describe_restore(backup, source)),
             (None, Some(it)) if losses.get(&0) != Some(&Loss::All) => {
                 lines.extend(it.record.lines.clone())
             }
@@ -120,6 +105,26 @@ impl Plan {
         };
         Ok((plan, survivors))
     }
+}
+
+fn describe_restore(
+    Backup { map, objects, .. }: &Backup<()>,
+    source: Option<&Source>,
+) -> Vec<String> {
+    let age_ms = now_ms().saturating_sub(map.keeper.restored.unwrap_or_default().backup_ms);
+    let loss = format!(
+        "Every shard goes back to the backup, which has {objects} objects and is {} old. \
+         All later writes are lost.",
+        Time::secs(age_ms / 1000)
+    );
+    let undo = source.map(|source| match source {
+        Source::Earlier { is_in_stores: true } => {
+            "The salvage's records are in the members' stores, so this restore cannot be undone, and keeps \
+             no later version or retention. To avoid that, first run `recover` with no backup."
+        }
+        _ => "What survives is saved first. All that is revoked, private or locked in it stays so.",
+    });
+    [loss].into_iter().chain(undo.map(str::to_owned)).collect()
 }
 
 fn silences(survey: &Survey) -> Vec<String> {

@@ -75,12 +75,8 @@ impl Findings {
         let has_catalog = !survey.unreadable.is_empty()
             || earlier.is_some_and(|it| it.record.has_catalog)
             || is_any_used(recovery, copies.clone().map(|it| it.1).collect()).await?;
-        let is_outdone = |copy: &Copy| {
-            let is_its = |it: &&Copy| it.author().is_same_creation(copy.author());
-            survey.rebuilt.iter().filter(is_its).any(|it| it.generation() == copy.generation())
-        };
         let rebuilt = survey.rebuilt.iter().filter(|it| counts(it));
-        let copies = copies.map(|it| it.1).filter(|it| !is_outdone(it)).chain(rebuilt);
+        let copies = copies.map(|it| it.1).filter(|it| !is_outdone(survey, it)).chain(rebuilt);
         // The shards of two generations are never mixed.
         let generation = recovery.generation.or(copies.clone().map(Copy::generation).max());
         let generation = generation.unwrap_or(0);
@@ -124,13 +120,8 @@ impl Findings {
             }
             (None, None) => None,
         };
-        if let Some(Survivors { record, .. }) =
-            survivors.as_mut().filter(|_| service == Service::Unknown)
-        {
-            let loss = record.losses.entry(0).or_insert(Loss::Unknown);
-            *loss = Loss::Unknown.max(*loss);
-            record.lines.retain(|line| line != MAY_HAVE_SERVED && line != NO_LOSS);
-            record.lines.push(MAY_HAVE_SERVED.into());
+        if service == Service::Unknown {
+            survivors.iter_mut().for_each(|it| doubt(&mut it.record));
         }
         let replaces_token_key = earlier.is_some_and(|it| it.record.replaces_token_key);
         let chosen = survivors.as_ref().map_or(generation, |it| it.record.generation);
@@ -140,8 +131,16 @@ impl Findings {
 }
 
 const NO_LOSS: &str = "No confirmed write is known to be lost.";
-const MAY_HAVE_SERVED: &str = "Too little is left to tell whether the cluster has served since the interrupted \
-                               recovery. If it has, all the confirmed writes since then are lost.";
+
+/// Adds that a later generation may have served.
+fn doubt(record: &mut Record) {
+    let line = "Too little is left to tell whether the cluster has served since the interrupted recovery. \
+                If it has, all the confirmed writes since then are lost.";
+    let loss = record.losses.entry(0).or_insert(Loss::Unknown);
+    *loss = Loss::Unknown.max(*loss);
+    record.lines.retain(|it| it != line && it != NO_LOSS);
+    record.lines.push(line.into());
+}
 
 /// A salvage cannot be mixed with other copies, so only an operator can choose if each has writes that the other lacks.
 fn check_none_is_ahead(
@@ -166,6 +165,12 @@ fn check_none_is_ahead(
         earlier.path.display()
     );
     Ok(())
+}
+
+/// Whether its shard has been rebuilt from the archive.
+fn is_outdone(survey: &Survey, copy: &Copy) -> bool {
+    let is_its = |it: &&Copy| it.author().is_same_creation(copy.author());
+    survey.rebuilt.iter().filter(is_its).any(|it| it.generation() == copy.generation())
 }
 
 fn describe_passed_over<'a>(copies: impl Iterator<Item = &'a Copy>) -> Vec<String> {
