@@ -8,11 +8,12 @@ import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from datetime import UTC, datetime, timedelta
 from unittest import mock
 
 from botocore.exceptions import ClientError
 
-from .harness import ROOT, Front, RawCase, cluster, fetch, run
+from .harness import ROOT, Front, RawCase, cluster, exchange, fetch, run
 from .test_service import eventually
 
 
@@ -98,6 +99,30 @@ class PassingTime(RawCase):
         self.assertEqual(asks(3600)(), [200, 200, 200, 204])
         brief = asks(1)
         eventually(lambda: brief() == [403] * 4, "all have expired")
+
+    def test_a_front_whose_clock_is_fast_shortens_no_retention(self):
+        shim = self.folder / "shim.so"
+        run("cc", "-shared", "-fPIC", "-o", shim, ROOT / "testing/audit/promise-check/shim.c")
+        with mock.patch.dict(os.environ, {"LD_PRELOAD": str(shim), "WALL_SHIFT_S": "600"}):
+            fast = Front()
+        self.addCleanup(fast.stop)
+        bucket = self.bucket + "-locked"
+        self.s3.create_bucket(Bucket=bucket, ObjectLockEnabledForBucket=True)
+        # By the fast clock, that has passed.
+        end = datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=500)
+        lock = {"ObjectLockMode": "COMPLIANCE", "ObjectLockRetainUntilDate": end}
+        headers = {
+            "x-amz-object-lock-mode": "COMPLIANCE",
+            "x-amz-object-lock-retain-until-date": end.strftime("%Y-%m-%dT%H:%M:%SZ"),
+        }
+        for version in "s3v4", "s3":
+            at = {"Bucket": bucket, "Key": version}
+            signer = fast.client(signature_version=version)
+            url = signer.generate_presigned_url("put_object", at | lock, 3600)
+            answer = exchange("PUT", url, b"master", headers)
+            self.assertEqual(answer.status, 200)
+            with self.refused(403, "AccessDenied"):
+                self.s3.delete_object(**at, VersionId=answer.headers["x-amz-version-id"])
 
     def test_a_renewed_certificate_is_taken_up_once_its_key_is_there(self):
         def install(node: str, name: str) -> str:

@@ -8,11 +8,13 @@
 
 use std::time::Instant;
 
-use keelhaul_model::now_ms;
+use keelhaul_model::{Error, now_ms};
 use keelhaul_mux::Probe;
+use keelhaul_node::token::{Claims, Rejected};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::access::unauthenticated;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
 
@@ -34,6 +36,15 @@ pub(crate) fn wall_ms(gateway: &Gateway) -> u64 {
 /// gateway's clock and the storage nodes', for the sake of other gateways, whose clocks may be slow.
 pub(crate) fn long_past(gateway: &Gateway) -> u64 {
     (now_ms().min(gateway.standing.others_date_ms()) / 1000).saturating_sub(86_400)
+}
+
+/// Fails if the token has expired by the storage nodes' clocks.
+pub(crate) fn check_unexpired(gateway: &Gateway, claims: &Claims) -> Result<(), Error> {
+    if claims.expires <= least_ms(gateway) / 1000 {
+        Err(unauthenticated(Rejected::Expired))
+    } else {
+        Ok(())
+    }
 }
 
 /// The date by the storage nodes' clocks, at the least.

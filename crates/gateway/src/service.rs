@@ -29,8 +29,8 @@ use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
 use crate::under_way::Ticket;
 use crate::{
-    admin, context, copy, follow, get, multipart, names, price, put, revoking, settings, trial,
-    validate, versions, wait,
+    admin, clock, context, copy, follow, get, multipart, names, price, put, revoking, settings,
+    trial, validate, versions, wait,
 };
 
 /// How much of a WELCOME the gateways' addresses may take, which is enough for about 400. A client takes
@@ -58,6 +58,8 @@ impl Call<'_> {
             _ => Step::Write,
         };
         self.gateway.standing.check().await?;
+        // A gateway that has just started may only now have heard the storage nodes' date.
+        clock::check_unexpired(self.gateway, &self.session.pass.claims)?;
         self.gateway
             .cpu
             .admit(self.context, step, || self.stream.closed().map(gone))

@@ -344,3 +344,23 @@ async fn s_6_a_roster_that_is_on_its_way_is_not_applied_after_its_authors_revoca
     let said = String::from_utf8(revoke(cluster, &stolen).stderr).unwrap();
     assert!(said.contains("by: gateway-1"), "the roster has been applied: {said}");
 }
+
+#[test]
+fn s_6_a_slow_machine_refuses_an_expired_token_while_another_is_down() {
+    Lab::run(Cluster::builder().gateways(1).storage(3).catalog_shards(1), |lab| {
+        Runtime::new().unwrap().block_on(async {
+            let token = mint(lab, &["--lifetime=1s"]);
+            for node in ["storage-0", "gateway-0"] {
+                lab.skew_clock(node, -3_600_000);
+            }
+            let is_expired = async || is_refused(client_at(lab, "gateway-0", &token)).await;
+            eventually("it has expired by the other clocks", is_expired).await;
+            lab.kill("storage-1");
+            // The gateway asks the storage nodes several times meanwhile.
+            for _ in 0..30 {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+                assert!(is_expired().await);
+            }
+        });
+    });
+}

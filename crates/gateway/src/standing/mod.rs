@@ -166,9 +166,9 @@ impl Standing {
         let wanted = self.state.borrow().wanted(Peer::Storage, asked).map(share).max();
         let Some(wanted) = wanted else { return };
         let tally = storage::ask(&for_questions(gateway), &map, wanted).await;
-        if let Some(date_ms) = tally.date_ms {
-            *self.others_date.lock() = (date_ms, Instant::now());
-        }
+        // The silence of a domain must not give the date to one whose clock is slow.
+        let date_ms = self.others_date_ms().clamp(*tally.dates_ms.start(), *tally.dates_ms.end());
+        *self.others_date.lock() = (date_ms, Instant::now());
         self.update(gateway, |state| {
             if tally.is_map_stale {
                 state.hear_of_revocation_after(map.policy.revoked_in);

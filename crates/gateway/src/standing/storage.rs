@@ -1,6 +1,7 @@
 //! Asks the storage nodes what they know, and counts their answers.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -19,8 +20,8 @@ pub(super) struct Tally {
     pub(super) share: Share,
     /// Some node knows of a later revocation than the map has.
     pub(super) is_map_stale: bool,
-    /// See [`agreed_date`].
-    pub(super) date_ms: Option<u64>,
+    /// See [`agreed_dates`].
+    pub(super) dates_ms: RangeInclusive<u64>,
 }
 
 /// It waits only a moment for more than the `wanted` share.
@@ -49,8 +50,8 @@ pub(super) async fn ask(storage: &StorageClient, map: &ClusterMap, wanted: Share
             deadline = Instant::now() + CHECK_EVERY / 2;
         }
     }
-    let date_ms = agreed_date(dates.into_iter(), whole.domains.len());
-    Tally { share: share(&heard, &whole), is_map_stale, date_ms }
+    let dates_ms = agreed_dates(dates.into_iter(), whole.domains.len());
+    Tally { share: share(&heard, &whole), is_map_stale, dates_ms }
 }
 
 /// The order in which to ask: a node of each domain in turn, so that a large cluster's half is soon heard.
@@ -95,9 +96,12 @@ fn share(heard: &Nodes<'_>, all: &Nodes<'_>) -> Share {
     }
 }
 
-/// The latest date that half of the `domains` have reached. One machine's clock does not decide it,
-/// unless there is no other domain.
-fn agreed_date<'a>(dates: impl Iterator<Item = (&'a str, u64)>, domains: usize) -> Option<u64> {
+/// What the latest date can be that half of the `domains` have reached, whatever the silent ones would say.
+/// One machine's clock does not decide it, unless there is no other domain.
+fn agreed_dates<'a>(
+    dates: impl Iterator<Item = (&'a str, u64)>,
+    domains: usize,
+) -> RangeInclusive<u64> {
     let mut of_domains = BTreeMap::new();
     for (domain, date_ms) in dates {
         let earliest_ms = of_domains.entry(domain).or_insert(date_ms);
@@ -105,7 +109,10 @@ fn agreed_date<'a>(dates: impl Iterator<Item = (&'a str, u64)>, domains: usize) 
     }
     let mut reached = Vec::from_iter(of_domains.into_values());
     reached.sort_unstable();
-    reached.into_iter().nth_back(domains.div_ceil(2).max(domains.min(2)).checked_sub(1)?)
+    let (half, silent) =
+        (domains.div_ceil(2).max(domains.min(2)), domains.saturating_sub(reached.len()));
+    let reached_by = |count: usize| reached.iter().nth_back(count.checked_sub(1)?).copied();
+    reached_by(half).unwrap_or(0)..=reached_by(half.saturating_sub(silent)).unwrap_or(u64::MAX)
 }
 
 /// Those that have joined the cluster, and have not left it.
@@ -157,13 +164,13 @@ mod tests {
 
     #[test]
     fn the_clock_of_one_domain_decides_no_date() {
-        let agreed = |dates: &[(&str, u64)], domains| agreed_date(dates.iter().copied(), domains);
-        assert_eq!(agreed(&[("a", 90), ("a", 90)], 3), None);
-        assert_eq!(agreed(&[("a", 90), ("a", 90), ("b", 50)], 3), Some(50));
+        let agreed = |dates: &[(&str, u64)], domains| agreed_dates(dates.iter().copied(), domains);
+        assert_eq!(agreed(&[("a", 90), ("a", 90)], 3), 0..=u64::MAX);
+        assert_eq!(agreed(&[("a", 90), ("a", 90), ("b", 50)], 3), 50..=90);
         for wrong in [10, 90] {
-            assert_eq!(agreed(&[("a", wrong), ("a", wrong), ("b", 50), ("c", 50)], 3), Some(50));
+            assert_eq!(agreed(&[("a", wrong), ("a", wrong), ("b", 50), ("c", 50)], 3), 50..=50);
         }
-        assert_eq!(agreed(&[("a", 50), ("a", 90)], 1), Some(50));
+        assert_eq!(agreed(&[("a", 50), ("a", 90)], 1), 50..=50);
     }
 
     #[test]

@@ -64,7 +64,8 @@ pub(super) async fn complete_multipart_upload(
                 retention::check_rights(caller, at)?;
             }
             let key = given_key.clone().unwrap_or(own_key);
-            let joined = join(&request, (&upload, &page), (&parts, etag), options(key)).await?;
+            let joined =
+                join(caller, &request, (&upload, &page), (&parts, etag), options(key)).await?;
             match given_key {
                 // Its result may be that of a put, or of other parts, and so have another ETag.
                 Some(key) => upload.earlier_result(options(key)).await.map_err(to_s3)?,
@@ -132,6 +133,7 @@ async fn first_result(
 
 /// Completes an upload that is still open, and which `page` describes.
 async fn join(
+    caller: &Caller,
     request: &S3Request<CompleteMultipartUploadInput>,
     (upload, page): (&Multipart, &PartPage),
     (parts, etag): (&[PartInfo], String),
@@ -143,8 +145,11 @@ async fn join(
     check_whole(&request.input, size, &checksum_of(&object))?;
     let begun_on = page.upload.as_ref().and_then(|it| it.begun_on);
     let unrecorded = detail_of(page).retain_until_ms.filter(|_| begun_on.is_none());
-    options.retention =
-        unrecorded.map(|it| retention::until(it, &request.headers)).filter(|it| it.left_ms > 0);
+    if let Some(until_ms) = unrecorded {
+        let retention =
+            retention::until(caller, until_ms, (&request.headers, &request.uri)).await?;
+        options.retention = Some(retention).filter(|it| it.left_ms > 0);
+    }
     (options.tag, options.based_on) =
         (object.tag.clone(), basis(parts, size, begun_on, detail_of(page).may_cut)?);
     let written = upload.complete(parts, options).await.map_err(|error| match error.kind() {

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use http::{HeaderMap, StatusCode};
+use http::{HeaderMap, StatusCode, Uri};
 use keelhaul_client::{ObjectInfo, Retention, SetOptions};
 use keelhaul_model::now_ms;
 
@@ -19,7 +19,7 @@ use time::OffsetDateTime;
 use super::caller::Caller;
 use super::version_id::Target;
 use crate::access::ByPrefixUrl;
-use crate::error::custom;
+use crate::error::{custom, to_s3};
 use crate::{headers, signed};
 
 /// The calendar's mean year. No allowed number of them is whole days, so a period that was given in
@@ -50,8 +50,12 @@ pub(super) async fn put_object_retention(
 ) -> S3Result<S3Response<PutObjectRetentionOutput>> {
     let PutObjectRetentionInput { bucket, key, version_id, retention, .. } = request.input;
     let ObjectLockRetention { mode, retain_until_date } = retention.unwrap_or_default();
-    let retention =
-        until(until_ms(mode.as_ref().map(Mode::as_str), retain_until_date)?, &request.headers);
+    let retention = until(
+        caller,
+        until_ms(mode.as_ref().map(Mode::as_str), retain_until_date)?,
+        (&request.headers, &request.uri),
+    )
+    .await?;
     expect_future(retention)?;
     expect_lock(caller, &bucket).await?;
     let target = Target::find(caller, (&bucket, &key), version_id.as_deref()).await?;
@@ -81,7 +85,8 @@ pub(super) async fn asked<T>(
         return Err(s3_error!(AccessDenied, "The URL does not allow a retention."));
     }
     let date = date.and_then(|it| Timestamp::parse(TimestampFormat::DateTime, &it).ok());
-    let retention = until(until_ms(mode.as_deref(), date)?, &request.headers);
+    let retention =
+        until(caller, until_ms(mode.as_deref(), date)?, (&request.headers, &request.uri)).await?;
     check_rights(caller, at)?;
     // The cluster refuses these too, but gives a repeat its result first.
     if !caller.attempt.may_be_repeat {
@@ -97,13 +102,19 @@ pub(super) fn check_rights(caller: &Caller, (bucket, name): (&str, &str)) -> S3R
     caller.account.require(&[Verb::Read], bucket, name)
 }
 
-/// The time that is left is by the slower of the front's clock and the signer's, so that neither shortens it.
-pub(super) fn until(until_ms: u64, headers: &HeaderMap) -> Retention {
-    let signed_ms = signed::date(headers).map(|it| (it.unix_timestamp() as u64 + 1) * 1000);
-    Retention {
+/// The time that is left is by the slowest of the front's clock, a gateway's and the signer's, so that none shortens it.
+pub(super) async fn until(
+    caller: &Caller,
+    until_ms: u64,
+    signed: (&HeaderMap, &Uri),
+) -> S3Result<Retention> {
+    let signed_at = signed::date(signed.0).or_else(|| signed::date_of_url(signed.1));
+    let signed_ms = signed_at.map_or(u64::MAX, |it| (it.unix_timestamp() as u64 + 1) * 1000);
+    let gateways_ms = Box::pin(caller.client.wall_ms()).await.map_err(to_s3)?;
+    Ok(Retention {
         until_ms,
-        left_ms: until_ms.saturating_sub(now_ms().min(signed_ms.unwrap_or(u64::MAX))),
-    }
+        left_ms: until_ms.saturating_sub(now_ms().min(signed_ms).min(gateways_ms)),
+    })
 }
 
 fn expect_future(retention: Retention) -> S3Result<()> {
