@@ -17,6 +17,9 @@ const THREADS: usize = 4;
 /// How many inodes the kernel is asked to forget at a time.
 const PRUNED_AT_ONCE: usize = 512;
 
+/// Dropping a name waits for the lookups in its folder, so one thread would fall behind several of those.
+const NAME_DROPPERS: usize = 32;
+
 /// A volume that the kernel shows in a folder. Dropping it unmounts it.
 pub struct Mount {
     device: u64,
@@ -89,12 +92,19 @@ impl Drop for Mount {
 
 /// The kernel forgets an inode by itself only when the machine is short of memory.
 fn prune(volume: &Volume, kernel: &Notifier) {
-    for inodes in volume.idle_inodes().chunks(PRUNED_AT_ONCE) {
-        if kernel.prune(&Vec::from_iter(inodes.iter().copied().map(INodeNo))).is_err() {
-            // Before Linux 6.18 only a name can be dropped. A folder's must stay, as a process may be in it.
-            for (folder, name) in inodes.iter().filter_map(|it| volume.place_of_file(*it)) {
-                _ = kernel.inval_entry(INodeNo(folder), name.as_ref());
-            }
-        }
+    let idle = Vec::from_iter(volume.idle_inodes().into_iter().map(INodeNo));
+    if idle.chunks(PRUNED_AT_ONCE).all(|it| kernel.prune(it).is_ok()) {
+        return;
     }
+    // Before Linux 6.18 only a name can be dropped. A folder's must stay, as a process may be in it.
+    let drop_names = |inodes: &[INodeNo]| {
+        for (folder, name) in inodes.iter().filter_map(|it| volume.place_of_file(it.0)) {
+            _ = kernel.inval_entry(INodeNo(folder), name.as_ref());
+        }
+    };
+    thread::scope(|scope| {
+        for inodes in idle.chunks(idle.len() / NAME_DROPPERS + 1) {
+            _ = thread::Builder::new().spawn_scoped(scope, move || drop_names(inodes));
+        }
+    });
 }
