@@ -85,9 +85,9 @@ impl Client {
         Ok(self.places(save).await?.places.pop().unwrap_or_default().content)
     }
 
-    /// A save may be repeated as freely as a read, since its answer says only what the route has.
     async fn places(&self, request: MirrorPlaces) -> Result<PlacePage> {
+        let begin = if request.save.is_some() { Operation::change } else { Operation::read };
         let request = |_| Request::MirrorPlaces(request.clone());
-        Operation::read(self).call(request, Reply::Body, |_| None).await
+        begin(self).call(request, Reply::Body, |_| None).await
     }
 }

@@ -130,7 +130,8 @@ impl Client {
 
     async fn configure(&self, mut request: ConfigureBucket) -> Result<BucketSettings> {
         request.urls_after.get_or_insert_default();
-        let begin = if request.revision.is_some() { Operation::change } else { Operation::read };
+        let is_change = request.revision.is_some() || request.raise_absences;
+        let begin = if is_change { Operation::change } else { Operation::read };
         let request = |_| Request::ConfigureBucket(request.clone());
         begin(self).call(request, Reply::Body, |_| None).await
     }

@@ -192,6 +192,23 @@ async fn o_14_a_finish_that_cannot_ask_is_not_said_to_have_had_no_effect() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn o_14_a_mirrors_changes_that_get_no_answer_are_in_doubt() {
+    let farm = Farm::single().await;
+    let client = farm.client.with_timeout(SECOND);
+    // So that both find a slot.
+    try_join_all((0..8).map(|_| farm.client.mirror_places(BUCKET))).await.unwrap();
+    farm.cluster.pause("serve");
+    let place = keelhaul_model::object::MirrorPlace { route: "a".into(), content: "b".into() };
+    let (saved, raised) = tokio::join!(
+        client.save_mirror_place(BUCKET, place, Vec::new()),
+        client.raise_absences(BUCKET)
+    );
+    farm.cluster.resume("serve");
+    let in_doubt = [saved.unwrap_err(), raised.unwrap_err()].map(|it| it.is_outcome_unknown());
+    assert_eq!(in_doubt, [true; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_write_whose_own_key_has_expired_unused_takes_another() {
     let builder = Cluster::builder().gateways(2).storage(3).catalog_shards(1);
     let farm = Farm::on(builder.set("keeper.retry_window=2s").start(), |_| {}).await;
