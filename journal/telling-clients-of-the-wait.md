@@ -3,7 +3,7 @@
 TIMES now says that the gateway is holding bulk back, and how long a turn takes. Clients then neither hedge a download nor time an upload out.
 Three causes of a needless reserve are gone, and turns fill large packets. [The benchmark](../docs/benchmarks/congested.md) has the figures.
 
-**Status:** current. It amends [the pacer's reserve](pacing-on-noisy-networks.md). **Not done:** see [the end](#what-is-left).
+**Status:** current, but for the longer timeout of uploads, which [one clock](one-clock.md) has replaced. It amends [the pacer's reserve](pacing-on-noisy-networks.md). **Not done:** see [the end](#what-is-left).
 
 **Topic:** Sharing connections and memory.
 

@@ -4,6 +4,7 @@ package keelhaul_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -103,16 +104,46 @@ func TestAGatewayThatWasCutOffIsDialledAtOnceWhenNoConnectionIsLeft(t *testing.T
 	})
 }
 
+// pausing is a context that holds up whoever waits on it, as a pause of the process would.
+type pausing struct {
+	context.Context
+	until atomic.Pointer[time.Time]
+}
+
+func (p *pausing) Done() <-chan struct{} {
+	if until := p.until.Load(); until != nil {
+		time.Sleep(time.Until(*until))
+	}
+	return p.Context.Done()
+}
+
 func TestAPauseOfTheProcessDuringADialIsNotTheGatewaysFault(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s store
-		s = simulated(t, 5*time.Second, func(_ string, _ bool, f *frame.Frame) bool {
+		ctx := &pausing{Context: t.Context()}
+		s := simulated(t, 5*time.Second, func(_ string, _ bool, f *frame.Frame) bool {
 			if f.Type == frame.Hello {
-				s.SeemPausedFor(time.Minute / 8)
+				ctx.until.Store(new(time.Now().Add(time.Minute / 8)))
+				time.Sleep(time.Minute / 8)
 			}
 			return true
 		})
-		s.put("a", nil)
+		must(s.PutBytes(ctx, s.bucket, "a", []byte("body"), nil))
+	})
+}
+
+func TestAWriterThatHasMoreToGiveEndsAtItsTimeoutWhileItsClusterIsAway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const timeout = 3 * time.Second
+		var isAway atomic.Bool
+		s := simulated(t, timeout, func(string, bool, *frame.Frame) bool { return !isAway.Load() })
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		w := s.Create(ctx, s.bucket, "a", nil)
+		must(w.Write(random(2 * mib)))
+		time.Sleep(time.Second)
+		isAway.Store(true)
+		time.Sleep(2 * timeout)
+		s.within(timeout+2*time.Second, func() { expectFailure(t, errorOf(w.Write(random(2*mib))), keelhaul.ErrTimeout) })
 	})
 }
 
@@ -205,6 +236,23 @@ func TestP6cAGatewayThatIsAddedIsKnownWithinTwoMinutes(t *testing.T) {
 		isAdded.Store(true)
 		if time.Sleep(2*time.Minute + time.Second); s.KnownGateways() != 2 {
 			t.Error("it has not asked")
+		}
+	})
+}
+
+func TestP4dALargeGetKeepsItsStreamUntilItsRangesHaveBegun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// A range waits for longer than the timeout, as one does that has no slot.
+		s := simulated(t, 5*time.Second, func(_ string, _ bool, f *frame.Frame) bool {
+			if requestIn(f).GetGet().GetVersion() != 0 {
+				rewrite(f, new(pb.Request), func(it *pb.Request) { it.GetGet().Name, it.GetGet().WaitMs = "never", 60_000 })
+			}
+			return true
+		}, func(c *keelhaul.Config) { c.Connections = 2 })
+		data := random(32 * mib)
+		s.put("a", data)
+		if got, _, err := s.GetBytes(t.Context(), s.bucket, "a", nil); !bytes.Equal(got, data) {
+			t.Error(err)
 		}
 	})
 }

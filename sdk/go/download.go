@@ -96,7 +96,6 @@ func (r *Reader) Range() (start, end int64) { return int64(r.start), int64(r.end
 func (r *Reader) Read(p []byte) (n int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.op.clock.Restart() // the time until now was the caller's
 	for n < len(p) && r.err == nil && r.position < r.end {
 		if len(r.verified) == 0 {
 			if n > 0 && (r.op.stream == nil || !r.op.stream.Buffered()) {

@@ -3,7 +3,6 @@ package keelhaul
 import (
 	"context"
 	"net"
-	"time"
 )
 
 // PartUnit lets a small body have several parts.
@@ -26,12 +25,6 @@ func (c *Client) Addresses() (addresses []string) {
 // ConnectBy takes the place of TCP, in a client that has not been used yet.
 func (c *Client) ConnectBy(socket func(context.Context, string) (net.Conn, error)) {
 	c.pool.socket = socket
-}
-
-// SeemPausedFor leaves a gap in the pulse of a client that has no connection yet.
-func (c *Client) SeemPausedFor(gap time.Duration) {
-	c.pool.pulse.Beat()
-	time.Sleep(gap)
 }
 
 // ShedAsIfStalled does to a follower that has rested what a shortage of memory does.

@@ -13,9 +13,6 @@ import (
 	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
-// longestSilence is how long a follower waits for its writer's next bytes.
-const longestSilence = 100 * 365 * 24 * time.Hour
-
 // FollowOptions may be nil.
 type FollowOptions struct {
 	// Offset is where to begin. The upload need not have got that far yet.
@@ -57,6 +54,7 @@ func (c *Client) Follow(ctx context.Context, bucket, name string, options *Follo
 	if err := f.openFirst(f.open); err != nil {
 		return nil, err
 	}
+	request.WaitMs = 0
 	f.keepWith(&pb.Request{Operation: &pb.Request_Follow{Follow: &pb.Follow{Bucket: bucket, Name: name, Upload: request.Upload}}})
 	return f, nil
 }
@@ -76,7 +74,6 @@ func (f *Follower) Info() (info ObjectInfo, saved bool) {
 func (f *Follower) Read(p []byte) (n int, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.op.clock.Restart() // the time until now was the caller's
 	for n < len(p) && f.err == nil {
 		if len(f.verified) == 0 {
 			if n > 0 && (f.op.stream == nil || !f.op.stream.Buffered()) {
@@ -128,14 +125,10 @@ func (f *Follower) awaitBlock() (mux.Block, error) {
 		return f.op.stream.Recv()
 	}
 	since := time.Now()
-	f.op.clock.WaitsUntil = since.Add(longestSilence)
-	block, err := f.op.stream.Recv()
-	f.op.clock.WaitsUntil = time.Time{}
+	block, err := f.op.stream.RecvFromWriter(f.op.failures > 0)
 	// As for the writer, gateways that are lost while it rests do not add up.
 	if waited := time.Since(since); waited >= waitIsProgress || (waited >= answerTime && lostGateway(err)) {
 		f.op.progressed()
-	} else if f.op.failures == 0 {
-		f.op.clock.Excuse(since)
 	}
 	return block, err
 }

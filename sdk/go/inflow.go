@@ -60,7 +60,7 @@ func (r *inflow) openFirst(open func() error) error {
 	}
 	r.op.progressed()
 	r.op.isResumed = true
-	r.op.clock.WaitsUntil, r.lastRead = time.Time{}, time.Now()
+	r.op.waitMs, r.lastRead = nil, time.Now()
 	return nil
 }
 

@@ -38,7 +38,6 @@ func (p *pool) monitor() {
 			return
 		case <-ticker.C:
 		}
-		p.pulse.Beat()
 		p.mu.Lock()
 		p.lookForDoubt(time.Now())
 		p.moveWork(time.Now())
@@ -63,7 +62,7 @@ func (p *pool) lookForDoubt(now time.Time) {
 			c.Probe()
 		}
 		c.judge(now)
-		if bucket, name, isStuck := c.StuckUpload(doubtAfter); isStuck && !c.holdsCalls() {
+		if bucket, name, isStuck := c.StuckUpload(doubtAfter); isStuck && !c.holdsCalls(c.isBusy()) {
 			if !c.trickles() {
 				p.doubt(c, &pb.Trial{Bucket: bucket, Name: name}, now)
 			}

@@ -72,7 +72,6 @@ type try struct {
 func (c *Client) begin(ctx context.Context, verb, bucket, name string, request *pb.Request) *operation {
 	request.Id = rand.Uint64()
 	clock := mux.NewClock(c.config.Timeout)
-	clock.Pulse = &c.pool.pulse
 	return &operation{client: c, ctx: ctx, verb: verb, bucket: bucket, name: name, request: request, began: time.Now(), clock: clock}
 }
 
@@ -85,7 +84,7 @@ func (o *operation) writing(key *pb.IdempotencyKey) *operation {
 // waiting lets the operation wait for a write, as field tells the gateway (O-101).
 func (o *operation) waiting(field *uint32, wait time.Duration) *operation {
 	if wait > 0 {
-		o.waitMs, o.clock.WaitsUntil = field, time.Now().Add(min(wait, math.MaxUint32*time.Millisecond))
+		o.waitMs, o.clock = field, mux.NewClockAfter(o.client.config.Timeout, min(wait, math.MaxUint32*time.Millisecond))
 	}
 	return o
 }
@@ -93,7 +92,7 @@ func (o *operation) waiting(field *uint32, wait time.Duration) *operation {
 // open starts an attempt, and returns when it has a slot. It does not wait for one in a full
 // connection while another has room.
 func (o *operation) open(opening mux.Opening) error {
-	opening.Small = opening.Small && !time.Now().Before(o.clock.WaitsUntil)
+	opening.Small = opening.Small && o.clock.WaitLeft() == 0
 	var avoid avoidance
 	if o.failures > 0 {
 		avoid = avoidance{o.gateway, o.lacking}
@@ -101,20 +100,9 @@ func (o *operation) open(opening mux.Opening) error {
 	isUndated := o.key != nil && len(o.key.Id) == 0
 	began, transfer := time.Now(), o.transfer()
 	conn, err := o.enqueue(opening, avoid, nil)
-	patience := answerTime
-	if opening.Small {
-		patience = hedge.LeastDelay
-	}
-	for since := time.Now(); err == nil && !o.stream.AwaitSlot(min(patience, time.Until(o.clock.Limit()))); {
-		// A transfer only waits its turn while those that have the slots are moving.
-		if !opening.Small && o.client.pool.any(func(state mux.State) bool { return state.MovedAt.After(since) }) {
-			o.clock.Excuse(since)
-			since = time.Now()
-		}
-		if isUndated {
-			o.redate()
-		}
-		isLate := !time.Now().Before(o.clock.Limit())
+	for err == nil && !o.awaitSlot(opening.Small) {
+		o.reword(isUndated)
+		isLate := !o.clock.Allows(0)
 		hasRoom := o.client.pool.hasRoomBeside(conn, avoid, opening.Small)
 		var spare *connection
 		if !hasRoom && !opening.Small && transfer != noTransfer && time.Since(began) >= settleTime {
@@ -136,18 +124,40 @@ func (o *operation) open(opening mux.Opening) error {
 			o.client.pool.spares.openedAt.Store(new(time.Now()))
 		}
 	}
-	if o.opened.Before(o.clock.WaitsUntil) { // the request was made before the wait for a slot
-		o.clock.Allow(time.Since(o.opened))
-	}
+	o.clock.EndAttempt(false)
 	return err
 }
 
-// redate gives the present date to a key that has never left, since a wait for a slot may be longer than a key lasts.
-func (o *operation) redate() {
-	earlier := o.key.IssuedMs
-	o.key.IssuedMs = uint64(o.client.pool.now().UnixMilli())
-	if !o.stream.Reword(encode(o.request)) {
+// awaitSlot returns false if the attempt has waited a while in vain. A transfer only waits its turn while those that
+// have the slots are moving.
+func (o *operation) awaitSlot(small bool) (hasSlot bool) {
+	if o.stream.AwaitSlot(0) {
+		return true
+	}
+	patience, movedAt := answerTime, o.client.pool.movedAt
+	if small {
+		patience, movedAt = hedge.LeastDelay, nil
+	}
+	o.clock.Nap(func(longest time.Duration) { hasSlot = o.stream.AwaitSlot(min(patience, longest)) }, movedAt)
+	return hasSlot
+}
+
+// reword brings a request up to date that has never left. A wait for a slot may be longer than a key lasts, and uses
+// up a wait for a write.
+func (o *operation) reword(isUndated bool) {
+	earlier := o.key.GetIssuedMs()
+	if isUndated {
+		o.key.IssuedMs = uint64(o.client.pool.now().UnixMilli())
+	}
+	if o.noteWaitLeft(); (isUndated || o.waitMs != nil) && !o.stream.Reword(encode(o.request)) && isUndated {
 		o.key.IssuedMs = earlier
+	}
+}
+
+// noteWaitLeft rounds up, so that the wait is never cut short.
+func (o *operation) noteWaitLeft() {
+	if o.waitMs != nil {
+		*o.waitMs = uint32((o.clock.WaitLeft() + time.Millisecond - 1).Milliseconds())
 	}
 }
 
@@ -168,10 +178,7 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance, conn *connecti
 	if o.mustBind() && o.key.Generation == nil {
 		o.key.Generation = new(uint64(firstQuestion))
 	}
-	if o.waitMs != nil {
-		wait := max(time.Until(o.clock.WaitsUntil), 0)
-		*o.waitMs = uint32((wait + time.Millisecond - 1).Milliseconds())
-	}
+	o.noteWaitLeft()
 	opening.IsUpload = o.request.GetPut() != nil && opening.Trailer == nil && !o.onlyAsks
 	o.request.TimeLeftMs = o.timeLeftMs(!opening.IsUpload)
 	if opening.Request, err = proto.Marshal(o.request); err != nil {
@@ -182,8 +189,8 @@ func (o *operation) enqueue(opening mux.Opening, avoid avoidance, conn *connecti
 	}
 	o.opening = opening
 	o.try = o.start(conn, opening)
-	if conn.gateway == avoid.lacking && o.step(mux.GoalAnswer) == hedge.None {
-		ctx, stay := context.WithDeadline(o.ctx, o.clock.Limit().Add(-answerTime))
+	if conn.gateway == avoid.lacking && o.step(mux.GoalHead) == hedge.None {
+		ctx, stay := context.WithTimeout(o.ctx, o.clock.Left()-answerTime)
 		o.stay = stay
 		go o.client.pool.leaveForAnother(ctx, o.stream, avoid, opening.Small)
 	}
@@ -215,9 +222,9 @@ func (t *try) stopTiming() {
 // timeLeftMs says how long an attempt that starts now will be waited for. Unless it is whole, its
 // body is yet to be sent, which restarts the clock (O-75).
 func (o *operation) timeLeftMs(isWhole bool) uint32 {
-	left := o.clock.Timeout
+	left := o.client.config.Timeout
 	if isWhole {
-		left = time.Until(o.clock.Limit())
+		left = o.clock.Left()
 	}
 	if deadline, ok := o.ctx.Deadline(); ok {
 		left = min(left, time.Until(deadline))
@@ -254,7 +261,7 @@ func (o *operation) end(t *try, turnedDown bool) {
 // progressed renews the operation's time and its backoff.
 func (o *operation) progressed() {
 	o.failures = 0
-	o.clock.Restart()
+	o.clock.GotFurther()
 	o.stopSearching()
 }
 
@@ -293,11 +300,11 @@ func (o *operation) recover(err error) error {
 		// Otherwise a gateway that refuses everything at once would attract all requests.
 		o.load.Record(health.Longest, time.Now())
 	}
-	if lost && o.wasInterrupted() {
-		o.clock.Forgive()
+	o.clock.EndAttempt(!lostGateway(err) || o.failures >= maxInterruptions)
+	if o.stream != nil && errors.Is(err, ErrCorrupt) { // an upload's followers must wait for the next attempt (O-167)
+		o.stream.GiveUp()
 	}
-	o.clock.EndAttempt()
-	isTransfer := o.stream != nil && !o.stream.IsSmall() && o.clock.WaitsUntil.IsZero()
+	isTransfer := o.stream != nil && !o.stream.IsSmall() && o.waitMs == nil
 	o.hangUp(code.refused() || code.failed())
 	if err = interpret(err); o.bind(err) {
 		return nil
@@ -311,9 +318,8 @@ func (o *operation) recover(err error) error {
 		return o.fail(err)
 	}
 
-	if o.opened.Before(o.clock.WaitsUntil) && time.Since(o.opened) >= waitIsProgress {
-		o.progressed()
-		o.opened = time.Now()
+	if o.waitMs != nil && time.Since(o.opened) >= waitIsProgress {
+		o.failures, o.opened = 0, time.Now()
 	}
 	if o.failures == 0 {
 		o.lacking = nil
@@ -344,7 +350,11 @@ func (o *operation) recover(err error) error {
 		pause = 0
 	}
 	if isTransfer && (lost || lacks) {
-		o.client.pool.turns.take(o.ctx, o.client.pool.life, o.clock.Limit())
+		p, limit, taken := o.client.pool, time.Now().Add(o.clock.Left()), make(chan time.Time)
+		go func() { p.turns.take(o.ctx, p.life, limit); close(taken) }()
+		if err := o.waitFor(taken, p.movedAt); err != nil {
+			return err
+		}
 	}
 	if o.ctx.Err() != nil {
 		return o.fail(o.ctx.Err())
@@ -352,28 +362,30 @@ func (o *operation) recover(err error) error {
 	return nil
 }
 
-// wasInterrupted reports whether the present attempt is a transfer that still had bytes to move.
-func (o *operation) wasInterrupted() bool {
-	if o.stream == nil || o.failures >= maxInterruptions {
-		return false
-	}
-	_, end := o.stream.Sent()
-	return o.request.GetGet() != nil || o.request.GetFollow() != nil || (o.request.GetPut() != nil && !end)
-}
-
 // pause waits between attempts, or returns the operation's error if there is no time for that.
 func (o *operation) pause(pause time.Duration, cause error) error {
-	if pause > time.Until(o.clock.Limit()) {
+	if !o.clock.Allows(pause) {
 		return o.fail(fmt.Errorf("%w: %w", ErrTimeout, cause))
 	}
-	select {
-	case <-time.After(pause):
-		return nil
-	case <-o.ctx.Done():
-		return o.fail(o.ctx.Err())
-	case <-o.client.pool.life.Done():
-		return o.fail(ErrClosed)
+	return o.waitFor(time.After(pause), nil)
+}
+
+// waitFor spends the operation's time until an event that comes by itself.
+func (o *operation) waitFor(event <-chan time.Time, movedAt func() time.Time) (err error) {
+	for isOver := false; !isOver && err == nil && o.clock.Allows(0); {
+		o.clock.Nap(func(longest time.Duration) {
+			select {
+			case <-event:
+				isOver = true
+			case <-time.After(longest):
+			case <-o.ctx.Done():
+				err = o.fail(o.ctx.Err())
+			case <-o.client.pool.life.Done():
+				err = o.fail(ErrClosed)
+			}
+		}, movedAt)
 	}
+	return err
 }
 
 func (o *operation) fail(err error) error {
@@ -394,20 +406,18 @@ func (o *operation) call(answer proto.Message) error {
 	var furthest uint64
 	return o.run(func() error {
 		// A copy lasts as long as its object takes to rewrite.
-		isCopy := o.request.GetCopy() != nil
-		if err := o.open(mux.Opening{Small: !isCopy}); err != nil {
-			return err
+		opening := mux.Opening{Small: o.request.GetCopy() == nil}
+		if !opening.Small { // the gateway's refusal, which settles the outcome, may come at the last moment
+			opening.LastWord = answerTime
 		}
-		if isCopy { // the gateway's refusal, which settles the outcome, may come at the last moment
-			o.clock.Allow(answerTime)
+		if err := o.open(opening); err != nil {
+			return err
 		}
 		err := o.await(answer)
 		var progress pb.Progress
 		if note, _ := o.stream.Poll(); decode(note, &progress) == nil && progress.Size > furthest {
 			furthest, o.failures = progress.Size, 0
-			o.clock.Forgive()
-		} else if progress.Size > 0 && lostGateway(err) && o.failures < maxInterruptions {
-			o.clock.Forgive()
+			o.clock.EndAttempt(false)
 		}
 		return err
 	})

@@ -88,7 +88,6 @@ type pool struct {
 	monitoring  sync.Once
 	turns       turns
 	spares      spares
-	pulse       mux.Pulse
 	hedges      hedge.Hedges
 	clockOffset atomic.Int64 // the gateways' clock less ours, in milliseconds (O-2)
 
@@ -126,7 +125,7 @@ func (p *pool) get(ctx context.Context, avoid avoidance, small bool, clock *mux.
 		if p.life.Err() != nil {
 			return nil, ErrClosed
 		}
-		isLate := time.Now().After(clock.Limit())
+		isLate := !clock.Allows(0)
 		p.mu.Lock()
 		best, ideal := p.choose(avoid, small)
 		if !ideal {
@@ -161,13 +160,32 @@ func (p *pool) get(ctx context.Context, avoid avoidance, small bool, clock *mux.
 		case waited && best == nil && isLate:
 			return nil, fmt.Errorf("%w: no gateway can be reached: %w", ErrTimeout, cause)
 		}
-		select {
-		case <-ctx.Done():
+		clock.Nap(func(longest time.Duration) {
+			if !isLate {
+				pause = min(pause, longest)
+			}
+			select {
+			case <-ctx.Done():
+			case <-dialled:
+			case <-time.After(pause):
+			}
+		}, nil)
+		if ctx.Err() != nil {
 			return nil, ctx.Err()
-		case <-dialled:
-		case <-time.After(pause):
 		}
 	}
+}
+
+// movedAt is when a block last crossed any connection.
+func (p *pool) movedAt() (last time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, c := range p.open {
+		if at := c.State().MovedAt; at.After(last) {
+			last = at
+		}
+	}
+	return last
 }
 
 // expectsOtherThan reports whether another gateway is being dialled, or has a ping to answer.
@@ -410,7 +428,6 @@ func (p *pool) dial(g *gateway, hello []byte) {
 	}
 	p.open, p.returnAt = append(p.open, added), nextReturn(now)
 	p.monitoring.Do(func() {
-		p.pulse.Beat()
 		go p.monitor()
 		go p.askForGateways()
 		go p.turns.giveOut(p.life, p.delay)

@@ -28,6 +28,8 @@ const (
 // step is the kind of call that the present attempt is, if it may have rivals.
 func (o *operation) step(goal mux.Goal) hedge.Step {
 	switch {
+	case goal == mux.GoalHead && !o.opening.Small && !o.isWrite() && o.waitMs == nil:
+		return hedge.Transfer
 	case !o.opening.Small || o.opening.IsUpload:
 		return hedge.None
 	case o.key != nil:
@@ -112,13 +114,13 @@ func (o *operation) raceRivals(step hedge.Step, goal mux.Goal) {
 			next = o.sequelOf(interpret(err))
 		}
 		if next == raceEnds {
-			o.blameTheOutrun(rivals)
+			o.blameTheOutrun(step, rivals)
 			return
 		} else if len(rivals) == 0 {
 			return
 		}
 		answer, answered := err.(*mux.Closed)
-		if !answered || !Code(answer.Code).failed() {
+		if o.load != nil && (!answered || !Code(answer.Code).failed()) {
 			o.load.Record(health.Longest, time.Now())
 		}
 		o.end(&o.try, !o.mayTakeEffect() || (answered && (Code(answer.Code).refused() || Code(answer.Code).failed())))
@@ -128,12 +130,16 @@ func (o *operation) raceRivals(step hedge.Step, goal mux.Goal) {
 }
 
 // blameTheOutrun also gives a rival its price back if it was no extra load.
-func (o *operation) blameTheOutrun(losers []try) {
+func (o *operation) blameTheOutrun(step hedge.Step, losers []try) {
 	for _, loser := range losers {
-		if hedge.HasOutrun(time.Since(o.opened), time.Since(loser.opened)) {
+		if !hedge.HasOutrun(time.Since(o.opened), time.Since(loser.opened)) {
+			continue
+		} else if step == hedge.Transfer {
+			o.client.pool.wasOvertaken(loser.conn, o.bucket, o.name)
+		} else {
 			o.client.pool.wasOutrun(loser.gateway)
-			o.client.pool.hedges.Refund()
 		}
+		o.client.pool.hedges.Refund()
 	}
 }
 
@@ -177,7 +183,7 @@ func (o *operation) overtake(accept func(head []byte) error) bool {
 		if rival.stream.Buffered() && rival.stream.Has(mux.GoalHead) {
 			if head, err := rival.stream.Head(); err == nil && accept(head) == nil {
 				if hedge.HasOutrun(time.Since(rival.opened), time.Since(began)) {
-					o.client.pool.wasOutrun(o.gateway)
+					o.client.pool.wasOvertaken(o.conn, o.bucket, o.name)
 				}
 				o.stream.GiveUp()
 				o.end(&o.try, false)

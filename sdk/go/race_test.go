@@ -88,6 +88,26 @@ func TestO80TheSharedHedges(t *testing.T) {
 	}
 }
 
+func TestO81TheSharedUploads(t *testing.T) {
+	var table struct {
+		Uploads []struct {
+			Why, Loss    string
+			Ago          time.Duration `json:"ago_ms"`
+			Busy, Leaves bool
+		}
+	}
+	if readVectors(t, "hedges.json", &table); len(table.Uploads) == 0 {
+		t.Fatal("no cases")
+	}
+	losses := map[string]health.Loss{"late": health.Late, "unanswered": health.Unanswered, "failed": health.Unserved}
+	for _, c := range table.Uploads {
+		record, lostAt := health.Record{}, time.Now()
+		if record.WasOutrun(losses[c.Loss], lostAt); record.HoldsCalls(c.Busy, lostAt.Add(c.Ago*time.Millisecond)) != c.Leaves {
+			t.Error(c.Why)
+		}
+	}
+}
+
 func TestO81TheSharedTrials(t *testing.T) {
 	var table struct {
 		Trials []struct {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,21 +48,41 @@ func (r *Reader) inRanges(ctx context.Context, take func(part io.Reader, offset,
 	if count == 1 {
 		return take(r, 0, size)
 	}
-	r.Close()
-	length, sums := (size/count/blockSize+1)*blockSize, make([]checksum.Prefix, count)
-	parts, ctx := errgroup.WithContext(ctx)
+	// Its own stream keeps its version, and its slot, until every range has one.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	length, readers := (size/count/blockSize+1)*blockSize, make([]*Reader, count)
+	late := time.AfterFunc(settleTime, cancel)
+	var opens errgroup.Group
 	for i := range count {
-		parts.Go(func() error {
+		opens.Go(func() (err error) {
 			start, end := int64(r.start)+i*length, int64(r.start)+min(size, (i+1)*length)
-			part, err := c.Get(ctx, r.op.bucket, r.op.name, &GetOptions{Version: r.info.Version, Range: Between(start, end)})
-			if err != nil {
-				return err
-			}
-			defer part.Close()
+			readers[i], err = c.Get(ctx, r.op.bucket, r.op.name, &GetOptions{Version: r.info.Version, Range: Between(start, end)})
+			return err
+		})
+	}
+	err := opens.Wait()
+	readers = slices.DeleteFunc(readers, func(part *Reader) bool { return part == nil })
+	closeAll := func() {
+		for _, part := range readers {
+			part.Close()
+		}
+	}
+	if !late.Stop() || err != nil {
+		closeAll()
+		return take(r, 0, size)
+	}
+	defer closeAll()
+	r.Close()
+	sums := make([]checksum.Prefix, count)
+	parts, failed := errgroup.WithContext(ctx)
+	context.AfterFunc(failed, cancel)
+	for i, part := range readers {
+		parts.Go(func() error {
 			if !sameObject(part.info, r.info) {
 				return r.op.fail(fmt.Errorf("%w: another object has taken its place", ErrVersionGone))
 			}
-			return take(io.TeeReader(part, &sums[i]), i*length, end-start)
+			return take(io.TeeReader(part, &sums[i]), int64(i)*length, int64(part.end-part.start))
 		})
 	}
 	if err := parts.Wait(); err != nil {

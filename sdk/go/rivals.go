@@ -5,8 +5,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/keelhaul/keelhaul/sdk/go/internal/health"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/hedge"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/mux"
+	"github.com/keelhaul/keelhaul/sdk/go/internal/pb"
 )
 
 // What a late attempt asks of the pool. This follows crates/client/src/pool/rivals.rs.
@@ -108,15 +110,23 @@ func (p *pool) hasOwnQueue(c *connection) bool {
 	return bytes >= queueBytes && c.lags() && !slices.ContainsFunc(p.open, isWitness)
 }
 
-// wasOutrun notes that an attempt at g has lost a race by far.
-func (p *pool) wasOutrun(g *gateway) { p.blame(g, true) }
+// wasOutrun notes that a small call at g has lost a race by far.
+func (p *pool) wasOutrun(g *gateway) { p.blame(g, health.Unanswered) }
 
-func (p *pool) blame(g *gateway, isUnanswered bool) {
+// wasOvertaken has c's gateway tried, since a download has moved from it. That proves nothing: new streams go first, so
+// a rival wins wherever bulk takes turns.
+func (p *pool) wasOvertaken(c *connection, bucket, name string) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.doubt(c, &pb.Trial{Bucket: bucket, Name: name}, time.Now())
+}
+
+func (p *pool) blame(g *gateway, loss health.Loss) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, c := range p.open {
 		if c.gateway == g {
-			c.record.WasOutrun(isUnanswered, time.Now())
+			c.record.WasOutrun(loss, time.Now())
 			c.judge(time.Now())
 		}
 	}
@@ -125,8 +135,16 @@ func (p *pool) blame(g *gateway, isUnanswered bool) {
 // isInTrouble reports whether there is lately some sign that its gateway cannot serve.
 func (c *connection) isInTrouble() bool { return c.status != good }
 
-// holdsCalls reports whether what stands still on it would probably move on another.
-func (c *connection) holdsCalls() bool { return c.status >= cutOff || c.record.HoldsCalls(time.Now()) }
+// holdsCalls reports whether what stands still on it would probably move on another, if it isBusy or if it is not.
+func (c *connection) holdsCalls(isBusy bool) bool {
+	return c.status >= cutOff || c.record.HoldsCalls(isBusy, time.Now())
+}
+
+// isBusy reports whether blocks are crossing it, or its gateway says that it holds them back (T-72).
+func (c *connection) isBusy() bool {
+	state := c.State()
+	return state.TurnWait > 0 || time.Since(state.MovedAt) < doubtAfter
+}
 
 // lags reports whether its latest ping has met a queue.
 func (c *connection) lags() bool {
@@ -144,10 +162,10 @@ func (c *connection) trickles() bool {
 // moveStuckUploads takes from c the uploads that stand still, if its gateway has lost a race and another has not.
 // They cannot race themselves, and a slow disk stops them on any gateway.
 func (p *pool) moveStuckUploads(c *connection) {
-	if _, _, isStuck := c.StuckUpload(answerTime); !isStuck || !c.holdsCalls() || c.trickles() {
+	if _, _, isStuck := c.StuckUpload(answerTime); !isStuck || !c.holdsCalls(c.isBusy()) || c.trickles() {
 		return
 	}
-	if other, elsewhere := p.forRival([]*gateway{c.gateway}, false); other != nil && !other.holdsCalls() {
+	if other, elsewhere := p.forRival([]*gateway{c.gateway}, false); other != nil && !other.holdsCalls(false) {
 		c.GiveUpStuckUploads(p.hedges.Patience(hedge.Transfer, elsewhere), p.hedges.TrySpend)
 	}
 }

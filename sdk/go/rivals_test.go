@@ -119,6 +119,44 @@ func TestO80ADownloadGoesOnWhereItsNextBlockComesFirst(t *testing.T) {
 	})
 }
 
+func TestO80ADownloadThatGetsNoHeadAsksAnotherGateway(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHalfWorking(t)
+		h.isStruck.Store(true)
+		h.within(time.Second, func() { must(h.Follow(t.Context(), h.bucket, "a", nil)).Close() })
+	})
+}
+
+func TestO81AnUploadStaysOnAGatewayWhereADownloadWasOvertaken(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var own atomic.Pointer[string]
+		var puts atomic.Int32
+		var upload atomic.Uint32
+		// Its bulk waits, and it answers every small call.
+		s := simulated(t, 10*time.Second, func(gateway string, fromClient bool, f *frame.Frame) bool {
+			if address := own.Load(); address == nil {
+			} else if requestIn(f).GetPut() != nil {
+				puts.Add(1)
+				upload.Store(f.Stream)
+			} else if gateway == *address && !fromClient && (f.Type == frame.Data || (f.Type == frame.Close && f.Stream == upload.Load())) {
+				f.Type, f.A, f.Bytes = frame.Note, 0, nil
+			}
+			return true
+		}, twoGateways)
+		s.put("old", random(12*mib))
+		download := must(s.Get(t.Context(), s.bucket, "old", nil))
+		own.Store(&s.Addresses()[0])
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		var reading sync.WaitGroup
+		reading.Go(func() { must(io.ReadAll(download)) })
+		s.PutBytes(ctx, s.bucket, "new", random(mib), nil)
+		if reading.Wait(); puts.Load() != 1 {
+			t.Errorf("%d attempts", puts.Load())
+		}
+	})
+}
+
 func TestO80AnUploadThatStandsStillLeavesAGatewayThatACallHasOutrun(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHalfWorking(t)

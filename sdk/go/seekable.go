@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/keelhaul/keelhaul/sdk/go/internal/budget"
 	"github.com/keelhaul/keelhaul/sdk/go/internal/checksum"
@@ -55,8 +54,6 @@ func moves(file io.Seeker, origin int64) bool {
 
 func (s *seekable) rereadable() bool { return true }
 
-func (s *seekable) rested() bool { return false }
-
 func (s *seekable) begin(u *upload) (*piece, error) {
 	if err := s.rewind(); err != nil || u.commitBegun || s.length > mux.SmallBody*blockSize {
 		return nil, err
@@ -91,7 +88,6 @@ func (s *seekable) next(u *upload) (piece, error) {
 // fill reads at most so many blocks, and fewer if memory is short. The first is outside the
 // budget, so that an upload can always go on.
 func (s *seekable) fill(u *upload, most int) (piece, error) {
-	defer u.clock.Excuse(time.Now())
 	defer u.keepKey()()
 	s.release()
 	if err := u.ctx.Err(); err != nil {

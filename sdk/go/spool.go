@@ -65,8 +65,11 @@ type spool struct {
 	asked     uint64 // the checkpoint that this attempt has asked for
 	tail      []byte // what has been flushed of the block after blocks
 	previewed uint64 // where this attempt's last preview ended
-	rests     bool   // an attempt was lost while it waited for the caller
-	restsAt   uint64 // how much the caller had given by then
+	isPushing bool   // the caller has a block for it
+
+	// rests is set once an attempt has been lost while it waited for the caller, until that gives something. The
+	// upload then goes on trying to resume, but its clock stands (O-29).
+	rests atomic.Bool
 }
 
 func newSpool(memory *budget.Budget, stripe *stripeSize) *spool {
@@ -77,6 +80,10 @@ func newSpool(memory *budget.Budget, stripe *stripeSize) *spool {
 
 // push adds a full block. It returns false if the upload ends first.
 func (s *spool) push(page *budget.Page, done <-chan struct{}) bool {
+	s.mu.Lock()
+	s.isPushing = true
+	s.rests.Store(false)
+	s.mu.Unlock()
 	if !s.reserve(done) {
 		return false
 	}
@@ -88,7 +95,7 @@ func (s *spool) push(page *budget.Page, done <-chan struct{}) bool {
 		return false
 	}
 	s.blocks = append(s.blocks, spooled{page, blockSize, s.total, time.Now()})
-	s.tail = nil
+	s.tail, s.isPushing = nil, false
 	s.clearStripes()
 	signal(s.toUpload)
 	return true
@@ -98,6 +105,9 @@ func (s *spool) push(page *budget.Page, done <-chan struct{}) bool {
 func (s *spool) flush(tail []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(tail) > len(s.tail) {
+		s.rests.Store(false)
+	}
 	s.tail = tail
 	signal(s.toUpload)
 }
@@ -148,6 +158,7 @@ func (s *spool) end(page *budget.Page, length int) {
 		s.blocks = append(s.blocks, spooled{page, length, s.total, time.Now()})
 	}
 	s.ended, s.cleared = true, s.total.Size
+	s.rests.Store(false)
 	signal(s.toUpload)
 }
 
@@ -171,14 +182,6 @@ func (s *spool) discard() {
 
 func (s *spool) rereadable() bool { return false }
 
-func (s *spool) rested() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	rested := s.rests
-	s.rests = rested && !s.ended && s.size()+uint64(len(s.tail)) == s.restsAt
-	return rested
-}
-
 // begin waits until it is clear whether the body is small enough to leave with its request.
 func (s *spool) begin(u *upload) (*piece, error) {
 	s.mu.Lock()
@@ -191,7 +194,7 @@ func (s *spool) begin(u *upload) (*piece, error) {
 		if s.short {
 			break
 		}
-		if err := s.wait(u, nil, nil); err != nil {
+		if err := s.wait(u, nil, false); err != nil {
 			return nil, err
 		}
 	}
@@ -217,7 +220,7 @@ func (s *spool) skip(u *upload, saved checksum.Prefix) error {
 		if signal(s.toCaller); s.short {
 			s.forget(saved.Size)
 		}
-		if err := s.wait(u, nil, nil); err != nil {
+		if err := s.wait(u, nil, false); err != nil {
 			return err
 		}
 	}
@@ -242,7 +245,11 @@ func (s *spool) next(u *upload) (_ piece, err error) {
 	// connections that are lost during a long stall do not add up.
 	defer func(since time.Time) {
 		hasCaughtUp := !s.short && s.position().Size == u.sent
-		s.rests, s.restsAt = err != nil && hasCaughtUp && !s.ended, s.size()+uint64(len(s.tail))
+		if err != nil && hasCaughtUp && !s.ended && !s.isPushing {
+			s.rests.Store(true)
+			u.clock.StopWhile(&s.rests)
+			u.clock.GotFurther()
+		}
 		if hasCaughtUp && time.Since(since) >= answerTime {
 			u.progressed()
 		}
@@ -268,11 +275,7 @@ func (s *spool) next(u *upload) (_ piece, err error) {
 			s.previewed = to
 			return piece{blocks: [][]byte{s.tail[from-s.size():]}, offset: from, through: s.position(), preview: true}, nil
 		}
-		var overdue <-chan time.Time
-		if s.asked > s.forgotten.Size {
-			overdue = time.After(time.Until(u.clock.Limit()))
-		}
-		if err := s.wait(u, stopped, overdue); err != nil {
+		if err := s.wait(u, stopped, s.asked > s.forgotten.Size); err != nil {
 			return piece{}, err
 		}
 	}
@@ -345,13 +348,21 @@ func (s *spool) forget(size uint64) {
 	}
 }
 
-// wait sleeps, without the lock, until there is news from the caller, the gateway or a timer.
-func (s *spool) wait(u *upload, stopped, overdue <-chan time.Time) error {
+// wait sleeps, without the lock, until there is news from the caller, the gateway or a timer. That is the caller's
+// time, unless the gateway owes a checkpoint.
+func (s *spool) wait(u *upload, stopped <-chan time.Time, isOwed bool) (err error) {
 	s.mu.Unlock()
 	defer s.mu.Lock()
-	if overdue == nil {
-		defer u.clock.Excuse(time.Now())
+	if !isOwed {
+		return s.sleep(u, stopped, nil)
+	} else if !u.clock.Allows(0) {
+		return mux.ErrStalled
 	}
+	u.clock.Nap(func(longest time.Duration) { err = s.sleep(u, stopped, time.After(longest)) }, u.stream.RefillsAt)
+	return err
+}
+
+func (s *spool) sleep(u *upload, stopped, napped <-chan time.Time) error {
 	var changed <-chan struct{}
 	if u.stream != nil {
 		changed = u.stream.Changed()
@@ -364,8 +375,8 @@ func (s *spool) wait(u *upload, stopped, overdue <-chan time.Time) error {
 	case <-changed:
 		_, err := u.stream.Poll()
 		return err
-	case <-overdue:
-		return mux.ErrStalled
+	case <-napped:
+		return nil
 	case <-u.ctx.Done():
 		return u.ctx.Err()
 	case <-u.client.pool.life.Done():

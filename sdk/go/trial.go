@@ -84,12 +84,18 @@ func (p *pool) race(c *connection, subject *pb.Trial) health.Verdict {
 		case <-later:
 		}
 	}
-	p.blame(c.gateway, false)
+	p.blame(c.gateway, health.Late)
 	p.hedges.Refund()
 	if own == cannotServe {
-		p.blame(c.gateway, true)
+		p.blame(c.gateway, health.Unserved)
 	} else {
-		late := time.AfterFunc(unansweredAfter-time.Since(since), func() { p.blame(c.gateway, true) })
+		late := time.AfterFunc(unansweredAfter-time.Since(since), func() {
+			if c.lags() {
+				p.blame(c.gateway, health.Unanswered)
+			} else {
+				p.blame(c.gateway, health.Unserved)
+			}
+		})
 		if own = <-ownAnswer; own != cannotServe {
 			late.Stop()
 		}

@@ -57,8 +57,6 @@ type source interface {
 	next(u *upload) (piece, error)
 	// rereadable reports whether skip can always go back.
 	rereadable() bool
-	// rested reports whether the upload has had nothing new to send for some of the time since the last call.
-	rested() bool
 }
 
 // A piece is consecutive blocks of a body.
@@ -109,7 +107,6 @@ func (u *upload) run(body source) (ObjectInfo, error) {
 			return ObjectInfo{}, err
 		}
 	}
-	u.clock.Restart()
 	// Under the caller's own key, an earlier process may have left a checkpoint.
 	u.tried = len(u.key.Id) > 0 && body.rereadable()
 	u.doubt.bodyMayChange = body.rereadable()
@@ -127,13 +124,7 @@ func (u *upload) run(body source) (ObjectInfo, error) {
 		u.commitBegun = u.commitBegun || u.mayHaveBegunCommit(err)
 		return err
 	}
-	err := u.operation.run(attempt)
-	// The time in which its source has nothing is not the upload's to lose.
-	for errors.Is(err, ErrTimeout) && u.ctx.Err() == nil && body.rested() {
-		u.progressed()
-		err = u.operation.run(attempt)
-	}
-	if err != nil {
+	if err := u.operation.run(attempt); err != nil {
 		return ObjectInfo{}, err
 	}
 	return infoOfWrite(&u.written), nil

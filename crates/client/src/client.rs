@@ -9,9 +9,10 @@ use keelhaul_mux::{Account, Budget};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 
+use crate::clock::{Clock, Limits};
 use crate::download::Downloads;
 use crate::pool::Pool;
-use crate::retry::{Limits, Retry, SharedBudget};
+use crate::retry::SharedBudget;
 use crate::{Config, Error, Key, Observer, Result, memory};
 
 /// Each parallel put may always have one part under way, so that none waits for another. All of a client's
@@ -141,20 +142,20 @@ impl Client {
 
     /// Waits until every connection is up. Operations need no such wait: they start on the first.
     pub async fn ready(&self) -> Result<()> {
-        self.pool().connected(self.connections(), Retry::new(self.limits).limit()).await.map(drop)
+        self.pool().connected(self.connections(), Clock::new(self.limits)).await.map(drop)
     }
 
     /// Waits until any connection is up. An error says why the last dial failed.
     pub async fn connected(&self) -> Result<()> {
-        self.pool().connected(1, Retry::new(self.limits).limit()).await.map(drop)
+        self.pool().connected(1, Clock::new(self.limits)).await.map(drop)
     }
 
     /// A view whose operations give up after `timeout` without getting further than before.
     ///
-    /// That covers waiting for a slot, retrying, and a request that goes unanswered. Time spent
-    /// in an upload's source, or between reads of a download, never counts, and nor does the
-    /// time in which a copy advances, or a transfer waits its turn on a busy link. While a gateway
-    /// says that its network is full, each wait of an upload over 256 KiB may last six timeouts.
+    /// Only waits for gateways count: for a connection, a slot or an answer, and between retries. Time in
+    /// an upload's source, between reads of a download, or in a pause of the process never does. Nor does
+    /// the time in which a transfer waits while other blocks move on its connection, unless its gateway
+    /// then refuses it.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { limits: Limits { timeout, ..self.limits }, ..self.clone() }
@@ -245,7 +246,7 @@ impl Client {
     /// It is dated by a gateway's clock. So if it is sent again after the cluster has forgotten
     /// it, it is refused, and not applied twice.
     pub async fn new_key(&self) -> Result<Key> {
-        let any = self.pool().connected(1, Retry::new(self.limits).limit()).await?;
+        let any = self.pool().connected(1, Clock::new(self.limits)).await?;
         let link =
             self.subchannel.and_then(|subchannel| self.pool().link(subchannel)).unwrap_or(any);
         Ok(link.make_key(rand::random(), Instant::now()))
@@ -253,7 +254,7 @@ impl Client {
 
     /// The true Unix time, by a gateway's clock or the storage nodes', whichever is later. It takes no request.
     pub async fn wall_ms(&self) -> Result<u64> {
-        let link = self.pool().connected(1, Retry::new(self.limits).limit()).await?;
+        let link = self.pool().connected(1, Clock::new(self.limits)).await?;
         let date_ms = link.make_key([0; 16], Instant::now()).to_wire().issued_ms;
         Ok(date_ms.saturating_sub(link.skipped_ms))
     }

@@ -64,14 +64,9 @@ impl Exchange {
     }
 
     /// Another attempt like this one, which sends `frame`, if `link` has a slot for it at once.
-    pub(crate) fn rival(
-        &self,
-        link: &Arc<Link>,
-        frame: &FirstFrame,
-        limit: tokio::time::Instant,
-    ) -> Option<Self> {
+    pub(crate) fn rival(&self, link: &Arc<Link>, frame: &FirstFrame) -> Option<Self> {
         let started = Instant::now();
-        let stream = link.open(|| frame.again(limit), self.is_small).now_or_never()?.ok()?;
+        let stream = link.open(|| frame.again(), self.is_small).now_or_never()?.ok()?;
         tracing::debug!(late = %self.gateway, gateway = %link.gateway, "a rival attempt began");
         let mut rival = Self::new(stream, link, self.is_small, self.presence.clone());
         if let Some(Trace { observer, attempt }) = self.trace.as_deref() {

@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use prost::Message;
 
 use crate::Key;
+use crate::clock::Clock;
 use crate::pool::Link;
 
 /// An attempt's OPEN, but for what depends on its connection and on when it leaves.
@@ -20,7 +21,7 @@ pub(crate) struct FirstFrame {
     pub(crate) undated: Option<[u8; 16]>,
     /// That key, once it has been made.
     pub(crate) dated: Mutex<Option<Key>>,
-    pub(crate) timeout: Duration,
+    pub(crate) clock: Clock,
     pub(crate) body: Vec<Block>,
     pub(crate) end: Option<Bytes>,
     /// Nothing will be sent after it.
@@ -32,22 +33,26 @@ pub(crate) struct FirstFrame {
 }
 
 impl FirstFrame {
-    pub(crate) fn on(&self, link: &Link, limit: tokio::time::Instant) -> Open {
+    pub(crate) fn on(&self, link: &Link) -> Open {
         if let Some(id) = self.undated
             && let Some(key) = self.request.lock().operation.as_mut().and_then(key_of)
         {
             *key = self.dated.lock().insert(link.make_key(id, Instant::now())).to_wire();
         }
-        self.again(limit)
+        self.again()
     }
 
     /// The same request once more, with the key that it had.
-    pub(crate) fn again(&self, limit: tokio::time::Instant) -> Open {
+    pub(crate) fn again(&self) -> Open {
         let mut request = self.request.lock();
         // While a body is still to be sent, its progress restarts the clock (O-75).
-        let time_left = limit.saturating_duration_since(tokio::time::Instant::now());
-        request.time_left_ms =
-            time_left::encode(if self.is_whole { time_left } else { self.timeout });
+        let time_left = if self.is_whole { self.clock.left() } else { self.clock.limits().timeout };
+        request.time_left_ms = time_left::encode(time_left);
+        if let Some(wait_ms) = request.operation.as_mut().and_then(wait_of) {
+            // Rounded up, so that the wait is never cut short.
+            let wait = self.clock.wait_left().unwrap_or(Duration::ZERO);
+            *wait_ms = wait.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX);
+        }
         Open {
             request: request.encode_to_vec().into(),
             body: self.body.clone(),
@@ -88,6 +93,16 @@ pub(crate) fn bind_to_no_bucket(
     };
     key.as_mut().map(|key| (key.generation, key.may_bind) = (Some(question), may_bind)).is_some()
         && !may_bind
+}
+
+/// The field in which a request says how long it waits for a write (O-101).
+fn wait_of(operation: &mut request::Operation) -> Option<&mut u32> {
+    match operation {
+        request::Operation::Get(it) => Some(&mut it.wait_ms),
+        request::Operation::Follow(it) => Some(&mut it.wait_ms),
+        request::Operation::Watch(it) => Some(&mut it.wait_ms),
+        _ => None,
+    }
 }
 
 /// A write that is missing here has a key from the far future, which every gateway refuses (O-16).

@@ -41,6 +41,7 @@
 mod access_log;
 mod bucket_change;
 mod client;
+mod clock;
 mod config;
 mod doubt;
 mod download;

@@ -1,7 +1,6 @@
 //! What every operation does around its attempts: open a stream, and recover from a fault.
 
 use std::future::pending;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,8 +12,9 @@ use keelhaul_model::object::{IdempotencyKey, Request, request};
 use keelhaul_mux::{Block, MAX_MESSAGE, Place};
 use parking_lot::Mutex;
 use prost::Message;
-use tokio::time::{sleep_until, timeout_at};
+use tokio::time::{sleep, sleep_until};
 
+use crate::clock::Clock;
 use crate::doubt::{Doubt, NoEffect};
 use crate::error::{Error, Fault, Result};
 use crate::exchange::Exchange;
@@ -24,6 +24,13 @@ use crate::pool::{Link, Route, Transfer};
 use crate::retry::Retry;
 use crate::timing::ANSWER_TIME;
 use crate::{Client, Key};
+
+/// The most that a request can say that it waits for a write, which is 49 days.
+const LONGEST_WAIT: Duration = Duration::from_millis(u32::MAX as u64);
+
+/// An attempt that has waited this long for a write or a writer without failing has shown that all was well. A
+/// gateway that cannot serve it says so sooner.
+pub(crate) const WAIT_IS_PROGRESS: Duration = Duration::from_secs(10);
 
 /// An operation's identity and history, which outlast its attempts.
 pub(crate) struct Operation {
@@ -84,25 +91,6 @@ impl Opening {
     }
 }
 
-/// The time for which an operation may wait for a write, over all its attempts.
-#[derive(Clone, Copy)]
-pub(crate) struct Wait(Option<tokio::time::Instant>);
-
-impl Wait {
-    /// The most that a request can say, which is 49 days.
-    const LONGEST: Duration = Duration::from_millis(u32::MAX as u64);
-
-    pub(crate) fn new(time: Duration) -> Self {
-        Self((!time.is_zero()).then(|| tokio::time::Instant::now() + time.min(Self::LONGEST)))
-    }
-
-    /// Rounded up, so that the wait is never cut short.
-    pub(crate) fn left_ms(self) -> u32 {
-        let left = self.0.map_or(Duration::ZERO, |until| until - tokio::time::Instant::now());
-        left.as_micros().div_ceil(1000).try_into().unwrap_or(u32::MAX)
-    }
-}
-
 impl Operation {
     pub(crate) fn read(client: &Client) -> Self {
         Self::new(client, Effect::Read)
@@ -112,11 +100,10 @@ impl Operation {
         Self::new(client, Effect::Report)
     }
 
-    /// A read that may wait for a write.
-    pub(crate) fn waiting(client: &Client, wait: Wait) -> Self {
-        let mut operation = Self::read(client);
-        operation.retry.waits_until = wait.0;
-        operation
+    /// A read that may `wait` so long for a write, over all its attempts. Its frames say how much is left of that.
+    pub(crate) fn waiting(client: &Client, wait: Duration) -> Self {
+        let until = (!wait.is_zero()).then(|| tokio::time::Instant::now() + wait.min(LONGEST_WAIT));
+        Self::on(Clock::starting_at(client.limits, until), client, Effect::Read)
     }
 
     /// A write that the gateway acts on as soon as its request comes (O-4).
@@ -140,11 +127,13 @@ impl Operation {
     }
 
     fn new(client: &Client, effect: Effect) -> Self {
-        let mut retry = Retry::new(client.limits);
-        retry.pulse = Some(client.pool().pulse.clone());
+        Self::on(Clock::new(client.limits), client, effect)
+    }
+
+    fn on(clock: Clock, client: &Client, effect: Effect) -> Self {
         Self {
             client: client.clone(),
-            retry,
+            retry: Retry::new(clock),
             owns_key: matches!(effect, Effect::Undated(_)),
             id: rand::random(),
             effect,
@@ -157,6 +146,14 @@ impl Operation {
             has_gone_back: false,
             place: Place::default(),
         }
+    }
+
+    pub(crate) fn clock(&self) -> &Clock {
+        &self.retry.clock
+    }
+
+    fn waits_for_write(&self) -> bool {
+        self.clock().wait_left().is_some()
     }
 
     fn transfer(&self, opening: &Opening) -> Option<Transfer> {
@@ -173,9 +170,9 @@ impl Operation {
         request: impl Fn(Option<IdempotencyKey>) -> request::Operation,
         mut opening: Opening,
     ) -> Result<Exchange> {
-        opening.is_small &= self.retry.waits_until.is_none();
+        opening.is_small &= !self.waits_for_write();
         // Keys and observers go by real time, and limits by the runtime's, which can be paused.
-        let (started, since) = (Instant::now(), tokio::time::Instant::now());
+        let started = Instant::now();
         let frame = self.first_frame(request, &opening).map_err(|it| self.give_up(it))?;
         let route = Route {
             subchannel: self.client.subchannel,
@@ -184,37 +181,19 @@ impl Operation {
             is_small: opening.is_small,
         };
         let transfer = self.transfer(&opening);
-        let (stream, link) =
-            match self.client.pool().try_open(route, |link| frame.on(link, self.retry.limit())) {
-                Some(opened) => opened,
-                None => {
-                    let pool = self.client.pool().clone();
-                    // A transfer only waits its turn while those that have the slots are moving.
-                    let (pulse, is_small) = (pool.pulse.clone(), opening.is_small);
-                    let queued = move || pulse.moved_after(since) * u32::from(!is_small);
-                    let (before, so_far) = (self.retry.clone(), queued.clone());
-                    let limit = move || {
-                        let mut retry = before.clone();
-                        retry.leave_out(so_far());
-                        retry.limit()
-                    };
-                    let (frame, frame_limit) = (frame.clone(), limit.clone());
-                    let open = move |link: &Link| frame.on(link, frame_limit());
-                    // Boxed, so that the many streams that never wait do not carry room for waiting.
-                    let opened = Box::pin(pool.open(route, transfer, open, limit)).await;
-                    self.retry.leave_out(queued());
-                    match opened {
-                        Ok(opened) => opened,
-                        Err(error) if error.is_outcome_unknown() => return Err(error),
-                        Err(error) => return Err(self.give_up(error.into())),
-                    }
+        let (stream, link) = match self.client.pool().try_open(route, |link| frame.on(link)) {
+            Some(opened) => opened,
+            None => {
+                let (pool, frame) = (self.client.pool().clone(), frame.clone());
+                let open = move |link: &Link| frame.on(link);
+                // Boxed, so that the many streams that never wait do not carry room for waiting.
+                match Box::pin(pool.open(route, transfer, open, self.clock().clone())).await {
+                    Ok(opened) => opened,
+                    Err(error) if error.is_outcome_unknown() => return Err(error),
+                    Err(error) => return Err(self.give_up(error.into())),
                 }
-            };
-
-        // The request was made before the wait for a slot, with all the time that was left then.
-        if let Some(until) = &mut self.retry.waits_until {
-            *until += since.elapsed();
-        }
+            }
+        };
 
         tracing::debug!(request = format_args!("{:016x}", self.id), gateway = %link.gateway, "an attempt began");
         self.has_gone_back = self.lacking.as_ref() == Some(&link.gateway);
@@ -240,7 +219,7 @@ impl Operation {
             }
         }
         if let Some(step) = self.hedged_step(&opening).filter(|_| frame.is_whole) {
-            let entrant = Entrant::new(frame, step, self.retry.limit(), self.lacking.clone());
+            let entrant = Entrant::new(frame, step, self.lacking.clone());
             (exchange.entrant, self.has_gone_back) = (Some(entrant), false);
         }
         Ok(exchange)
@@ -249,6 +228,8 @@ impl Operation {
     /// What kind of call this is, if it is one whose attempts may race.
     fn hedged_step(&self, opening: &Opening) -> Option<Step> {
         match self.effect {
+            _ if self.waits_for_write() => None,
+            Effect::Read if opening.expects_body && !opening.is_small => Some(Step::Transfer),
             _ if !opening.is_small => None,
             Effect::Read if opening.is_page => Some(Step::Page),
             Effect::Read => Some(Step::Read),
@@ -261,10 +242,11 @@ impl Operation {
     /// Waits for an attempt's `goal`. The exchange is afterwards that of the attempt which has answered.
     pub(crate) async fn race(
         &mut self,
+        what: &'static str,
         exchange: &mut Exchange,
         goal: Goal,
     ) -> Result<Option<Bytes>, Fault> {
-        let reply = self.wait("an answer", exchange.race(self.client.pool(), goal)).await;
+        let reply = self.wait(what, exchange.race(self.client.pool(), goal)).await;
         self.place = exchange.stream.place();
         reply
     }
@@ -279,7 +261,7 @@ impl Operation {
         request: impl Fn(Option<IdempotencyKey>) -> request::Operation,
         opening: &Opening,
     ) -> Result<Arc<FirstFrame>, Fault> {
-        if self.retry.limit() <= tokio::time::Instant::now() {
+        if !self.clock().allows(Duration::ZERO) {
             return Err(Error::new(ErrorKind::TimedOut, "before the request was sent").into());
         }
         // What is not known yet is as long as it can be.
@@ -316,7 +298,7 @@ impl Operation {
             request: request.into(),
             undated: None,
             dated: Mutex::default(),
-            timeout: self.retry.timeout(),
+            clock: self.clock().clone(),
             body: opening.body.clone(),
             end: opening.end.clone(),
             is_whole: opening.end.is_some() || opening.only_asks,
@@ -326,35 +308,36 @@ impl Operation {
         }
     }
 
-    /// Waits for something that the gateway owes us, for as long as the operation may. The time does
-    /// not run out while the stream waits its turn behind others that are moving.
-    pub(crate) async fn wait<T, E: Into<Fault>>(
+    /// Waits for something that the gateway owes us, for as long as the operation may.
+    pub(crate) fn wait<T, E: Into<Fault>>(
         &self,
         what: &'static str,
         future: impl Future<Output = Result<T, E>>,
+    ) -> impl Future<Output = Result<T, Fault>> {
+        self.wait_behind(what, future, || self.place.moved_at())
+    }
+
+    /// The same, for something that is behind other work than its own connection's, which has last `moved_at`.
+    pub(crate) async fn wait_behind<T, E: Into<Fault>>(
+        &self,
+        what: &'static str,
+        future: impl Future<Output = Result<T, E>>,
+        moved_at: impl Fn() -> Option<tokio::time::Instant>,
     ) -> Result<T, Fault> {
-        let (mut future, mut limit) = (pin!(future), self.retry.limit());
-        loop {
-            tokio::select! {
-                biased;
-                result = &mut future => return result.map_err(Into::into),
-                () = sleep_until(limit) => {}
-                Some(fault) = self.reason_to_leave() => return Err(fault),
-            }
-            limit = self.retry.limit_in_queue(self.place.moved_at());
-            if limit <= tokio::time::Instant::now() {
-                return Err(timed_out(what).into());
-            }
+        tokio::select! {
+            biased;
+            result = self.clock().wait(future, moved_at) => match result {
+                Some(result) => result.map_err(Into::into),
+                None => Err(timed_out(what).into()),
+            },
+            Some(fault) = self.reason_to_leave() => Err(fault),
         }
     }
 
     /// Gives `future` the time within which nothing is late.
     pub(crate) async fn wait_briefly<T>(&self, future: impl Future<Output = T>) -> Option<T> {
         // The clock is read only if there is a wait.
-        let brief = async {
-            sleep_until(self.retry.limit().min(tokio::time::Instant::now() + LEAST_DELAY / 2))
-                .await;
-        };
+        let brief = async { sleep(self.clock().left().min(LEAST_DELAY / 2)).await };
         tokio::select! {
             biased;
             output = future => Some(output),
@@ -371,7 +354,7 @@ impl Operation {
         tokio::select! {
             biased;
             result = future => result.map_err(Into::into),
-            Some(()) = OptionFuture::from(self.retry.deadline().map(sleep_until)) => {
+            Some(()) = OptionFuture::from(self.clock().limits().deadline.map(sleep_until)) => {
                 Err(timed_out(what).into())
             }
             Some(fault) = self.reason_to_leave() => Err(fault),
@@ -384,7 +367,7 @@ impl Operation {
         let is_stuck = self.has_gone_back && self.retry.is_failing();
         let leave = move |lacking| async move {
             self.client.pool().until_room_beyond(lacking).await;
-            if self.retry.limit() <= tokio::time::Instant::now() + ANSWER_TIME {
+            if !self.clock().allows(ANSWER_TIME) {
                 pending::<()>().await;
             }
             Fault::Lost("it was left for a gateway that may reach more of the cluster".into())
@@ -401,14 +384,14 @@ impl Operation {
     /// Ends a failed attempt. Returns when it is time for the next, or with the operation's error.
     pub(crate) async fn recover(&mut self, exchange: Exchange, fault: Fault) -> Result<()> {
         let (gateway, is_lost) = (exchange.gateway.clone(), matches!(fault, Fault::Lost(_)));
-        if is_lost && self.is_put && !exchange.stream.end_sent() {
-            self.retry.was_interrupted();
-        } else if is_lost && let Some(at) = self.place.moved_at() {
-            self.retry.was_queued(at);
+        self.clock().end_attempt(!fault.has_lost_gateway(), || self.place.moved_at());
+        if self.waits_for_write() && exchange.began.elapsed() >= WAIT_IS_PROGRESS {
+            self.retry.forget_failures();
         }
         let was_left = exchange.link().is_some_and(|link| link.is_in_trouble());
-        let is_transfer = !exchange.is_small && self.retry.waits_until.is_none();
-        if is_lost {
+        let is_transfer = !exchange.is_small && !self.waits_for_write();
+        // Another attempt may follow, for which an upload's followers must wait (O-167).
+        if matches!(fault, Fault::Lost(_) | Fault::Garbled(_)) {
             exchange.stream.cancel_to_repeat();
         }
         self.end_attempt(exchange, &fault);
@@ -439,8 +422,7 @@ impl Operation {
         }
         if let Some(lacking) = self.lacking.as_ref().filter(|_| lacks || is_lost) {
             // Boxed, so that the many streams that never fail do not carry room for it.
-            _ = Box::pin(timeout_at(self.retry.limit(), self.client.pool().look_beyond(lacking)))
-                .await;
+            Box::pin(self.clock().wait(self.client.pool().look_beyond(lacking), || None)).await;
         }
         // A lost connection is replaced by the pool, which knows better where to go.
         self.avoid = (!is_lost || was_left).then_some(gateway);
@@ -448,7 +430,9 @@ impl Operation {
         waited.map_err(|fault| self.give_up(fault))?;
         if is_transfer && (is_lost || lacks) {
             // Boxed, so that the many streams that never fail do not carry room for it.
-            Box::pin(self.client.pool().turns.take(self.retry.limit())).await;
+            let (pool, clock) = (self.client.pool(), self.clock());
+            Box::pin(clock.wait(pool.turns.take(clock.left()), || pool.moved_at())).await;
+            clock.end_attempt(false, || pool.moved_at());
         }
         Ok(())
     }
@@ -475,6 +459,6 @@ impl Operation {
     }
 }
 
-pub(crate) fn timed_out(what: &str) -> Error {
+fn timed_out(what: &str) -> Error {
     Error::new(ErrorKind::TimedOut, format!("waiting for {what}"))
 }

@@ -8,7 +8,7 @@ use keelhaul_model::cluster::{Policy, PolicyChange};
 use keelhaul_model::object::request::Operation as Request;
 use keelhaul_model::object::{self, BucketPage, Deleted, IdempotencyKey, Progress};
 use prost::Message;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::error::{Fault, Result};
 use crate::exchange::Exchange;
@@ -16,8 +16,8 @@ use crate::hedge::Goal;
 use crate::operation::{Opening, Operation};
 use crate::timing::ANSWER_TIME;
 use crate::{
-    BucketInfo, BucketOptions, Client, Condition, CopyOptions, DeleteOptions, Entry, Key,
-    ListOptions, ListPage, ObjectInfo, Written,
+    BucketInfo, BucketOptions, Client, Condition, CopyOptions, DeleteOptions, Entry, ErrorKind,
+    Key, ListOptions, ListPage, ObjectInfo, Written,
 };
 
 /// Several times the largest page of a list.
@@ -313,11 +313,12 @@ impl Operation {
                 Opening { is_page, ..Opening::without_body(is_page, reply != Reply::SlowAnswer) };
             let mut exchange = self.open(&request, opening).await?;
             let bytes = match reply {
-                Reply::Answer => {
-                    self.race(&mut exchange, Goal::Answer).await.map(Option::unwrap_or_default)
-                }
+                Reply::Answer => self
+                    .race("an answer", &mut exchange, Goal::Answer)
+                    .await
+                    .map(Option::unwrap_or_default),
                 Reply::SlowAnswer => self.slow_answer(&exchange, &mut furthest).await,
-                Reply::Body => match self.race(&mut exchange, Goal::Head).await {
+                Reply::Body => match self.race("an answer", &mut exchange, Goal::Head).await {
                     Ok(_) => self.wait("an answer", read_document(&exchange)).await,
                     Err(fault) => Err(fault),
                 },
@@ -339,26 +340,29 @@ impl Operation {
         exchange: &Exchange,
         furthest: &mut u64,
     ) -> Result<Bytes, Fault> {
-        let (stream, mut reached, mut since) = (&exchange.stream, 0, Instant::now());
-        // The gateway's refusal, which settles the outcome, may come at the last moment.
-        self.retry.allow(ANSWER_TIME);
-        while let Some(note) = self.wait("an answer", stream.note().map(next_note)).await? {
-            let size = Progress::decode(note)?.size;
-            if size > *furthest {
-                *furthest = size;
-                self.retry.progress();
-            } else if size > reached {
-                self.retry.catch_up(since);
-            } else {
-                continue;
+        let (stream, mut reached, mut moved_at) = (&exchange.stream, 0, None);
+        loop {
+            let note = stream.note().map(next_note);
+            match self.wait_behind("an answer", note, || moved_at).await {
+                Ok(Some(note)) => {
+                    let size = Progress::decode(note)?.size;
+                    if size > reached {
+                        (reached, moved_at) = (size, Some(Instant::now()));
+                    }
+                    if size > *furthest {
+                        *furthest = size;
+                        self.retry.progress();
+                    }
+                }
+                Ok(None) => return Ok(stream.answer().await?),
+                // The gateway's refusal, which settles the outcome, may come at the last moment.
+                Err(fault) if fault.kind() == ErrorKind::TimedOut => {
+                    let answer = self.wait_without_timeout("an answer", stream.answer());
+                    return timeout(ANSWER_TIME, answer).await.unwrap_or(Err(fault));
+                }
+                Err(fault) => return Err(fault),
             }
-            (reached, since) = (size, Instant::now());
         }
-        let answer = stream.answer().await.map_err(Fault::from);
-        if reached > 0 && answer.as_ref().is_err_and(Fault::has_lost_gateway) {
-            self.retry.was_interrupted();
-        }
-        answer
     }
 }
 

@@ -1,14 +1,13 @@
 //! The retry policy: whether to try again, and when.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_model::{ErrorKind, Outcome, RetryBudget};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::clock::Clock;
 use crate::error::Fault;
-use crate::pool::Pulse;
 use crate::timing::POLL_PERIOD;
 
 /// The longest pause between attempts. Longer would spare a cluster that is down, and service would
@@ -20,12 +19,6 @@ const MAX_FAILURES: u32 = 100;
 
 /// Another gateway or replica may do better, but damage that persists will not mend in a moment.
 const MAX_GARBLED: u8 = 3;
-
-/// An attempt that waits for a write this long without failing has shown that all was well.
-const WAIT_IS_PROGRESS: Duration = Duration::from_secs(10);
-
-/// Stands for "never" where a timeout is too long to add to the clock.
-const FOREVER: Duration = Duration::from_secs(30 * 365 * 24 * 3600);
 
 /// How long to wait after `failures` failures in a row, not counting this one.
 ///
@@ -75,70 +68,17 @@ impl SharedBudget {
     }
 }
 
-/// The times that bound an operation.
-#[derive(Clone, Copy)]
-pub(crate) struct Limits {
-    /// How long it may go without progress.
-    pub(crate) timeout: Duration,
-    /// When it must end.
-    pub(crate) deadline: Option<Instant>,
-}
-
 /// What one operation's attempts have come to so far.
-#[derive(Clone)]
 pub(crate) struct Retry {
-    limits: Limits,
-    /// When it last got further than ever before, plus the time since that was the application's.
-    progress_at: Instant,
-    /// How long this attempt has spent moving without getting further: on what an earlier one had
-    /// sent, or behind other streams. That counts against the timeout only if this one fails too.
-    resending: Duration,
+    pub(crate) clock: Clock,
     failures: u32,
     garbled: u8,
     has_retried: bool,
-    /// Until then the gateway may rightly be silent, since it is waiting for a write.
-    pub(crate) waits_until: Option<Instant>,
-    /// Tells of the time in which the process did not run.
-    pub(crate) pulse: Option<Arc<Pulse>>,
 }
 
 impl Retry {
-    pub(crate) fn new(limits: Limits) -> Self {
-        let (failures, resending, garbled, has_retried) = Default::default();
-        Self {
-            limits,
-            progress_at: Instant::now(),
-            failures,
-            resending,
-            garbled,
-            has_retried,
-            waits_until: None,
-            pulse: None,
-        }
-    }
-
-    /// When the operation gives up, unless it makes progress first.
-    pub(crate) fn limit(&self) -> Instant {
-        self.limit_in_queue(None)
-    }
-
-    /// The same for a download that waits its turn in a queue, which has last moved `at` that time.
-    pub(crate) fn limit_in_queue(&self, at: Option<Instant>) -> Instant {
-        let since =
-            self.waits_until.max(at).map_or(self.progress_at, |it| it.max(self.progress_at));
-        let mut limit = since + self.resending + self.timeout();
-        if let Some(pulse) = self.pulse.as_ref().filter(|_| limit <= Instant::now() + MAX_BACKOFF) {
-            limit += pulse.paused_since(since);
-        }
-        self.limits.deadline.map_or(limit, |deadline| deadline.min(limit))
-    }
-
-    pub(crate) fn timeout(&self) -> Duration {
-        self.limits.timeout.min(FOREVER)
-    }
-
-    pub(crate) fn deadline(&self) -> Option<Instant> {
-        self.limits.deadline
+    pub(crate) fn new(clock: Clock) -> Self {
+        Self { clock, failures: 0, garbled: 0, has_retried: false }
     }
 
     /// Whether an attempt has failed since the operation last got further.
@@ -146,43 +86,13 @@ impl Retry {
         self.failures > 0
     }
 
-    /// Until `at`, the operation was only waiting its turn behind other streams.
-    pub(crate) fn was_queued(&mut self, at: Instant) {
-        self.progress_at = self.progress_at.max(at);
-    }
-
-    /// The application has come back for more, so the time until now was its own.
-    pub(crate) fn restart_clock(&mut self) {
-        (self.progress_at, self.resending) = (Instant::now(), Duration::ZERO);
-    }
-
-    /// Leaves out the time `since` then, which was spent in the operation's source.
-    pub(crate) fn excuse(&mut self, since: Instant) {
-        self.leave_out(since.elapsed());
-    }
-
-    pub(crate) fn leave_out(&mut self, time: Duration) {
-        self.progress_at += time;
-    }
-
-    /// The time `since` then has brought this attempt nearer to where an earlier one had got.
-    pub(crate) fn catch_up(&mut self, since: Instant) {
-        self.allow(since.elapsed());
-    }
-
-    /// Gives this attempt, but no later one, so much more `time`.
-    pub(crate) fn allow(&mut self, time: Duration) {
-        self.resending += time;
-    }
-
-    /// This attempt has lost its connection with bytes still to move, so its catching up is forgiven.
-    pub(crate) fn was_interrupted(&mut self) {
-        self.progress_at += std::mem::take(&mut self.resending);
-    }
-
     /// The operation has got further than ever before.
     pub(crate) fn progress(&mut self) {
-        self.restart_clock();
+        self.clock.got_further();
+        self.forget_failures();
+    }
+
+    pub(crate) fn forget_failures(&mut self) {
         (self.failures, self.garbled) = (0, 0);
     }
 
@@ -206,14 +116,6 @@ impl Retry {
             }
             _ => return Err(fault),
         };
-        let is_waiting = self.waits_until.is_some_and(|until| Instant::now() < until);
-        if is_waiting {
-            if self.progress_at.elapsed() >= WAIT_IS_PROGRESS {
-                self.progress();
-            }
-            self.restart_clock();
-        }
-        self.resending = Duration::ZERO;
         // Work that loses its connection is not extra load, and the pool paces the redial.
         let is_moving = self.failures == 0 && matches!(fault, Fault::Lost(_));
         let mut is_paid = is_moving || budget.try_spend();
@@ -223,14 +125,15 @@ impl Retry {
             (_, false) => at_least(MAX_BACKOFF / 2),
         }
         .max(at_least(least));
-        self.failures += 1;
+        // An upload that rests may fail for any time, and keeps half of its attempts for when it wakes.
+        self.failures += u32::from(!self.clock.is_stopped() || self.failures < MAX_FAILURES / 2);
         self.has_retried = true;
         loop {
-            if self.failures > MAX_FAILURES || Instant::now() + delay >= self.limit() {
+            if self.failures > MAX_FAILURES || !self.clock.allows(delay) {
                 return Err(fault);
             }
             if !delay.is_zero() {
-                tokio::time::sleep(delay).await;
+                self.clock.wait(tokio::time::sleep(delay), || None).await;
             }
             // Only a retry that would add to an overload waits until it can be paid for. After any
             // other fault, one part's outage would hold up the retries that need other parts.
@@ -248,9 +151,10 @@ mod tests {
     use keelhaul_model as model;
 
     use super::*;
+    use crate::clock::Limits;
 
     fn retry() -> Retry {
-        Retry::new(Limits { timeout: Duration::from_secs(30), deadline: None })
+        Retry::new(Clock::new(Limits { timeout: Duration::from_secs(30), deadline: None }))
     }
 
     fn answer(kind: ErrorKind) -> Fault {
@@ -315,24 +219,23 @@ mod tests {
     async fn only_time_without_progress_counts() {
         let (mut retry, budget) = (retry(), SharedBudget::new());
         tokio::time::advance(Duration::from_secs(3600)).await;
-        retry.restart_clock();
         assert!(wait(&mut retry, answer(ErrorKind::Busy), &budget).await.is_ok());
-        tokio::time::advance(Duration::from_secs(30)).await;
+        retry.clock.wait(tokio::time::sleep(Duration::from_secs(30)), || None).await;
         assert_eq!(wait(&mut retry, answer(ErrorKind::Busy), &budget).await, Err(ErrorKind::Busy));
     }
 
     #[tokio::test(start_paused = true)]
     async fn sending_the_same_bytes_again_does_not_outlast_the_timeout() {
         let timeout = Duration::from_secs(2);
-        let mut retry = Retry::new(Limits { timeout, deadline: None });
+        let mut retry = Retry::new(Clock::new(Limits { timeout, deadline: None }));
         let budget = SharedBudget::new();
         // Getting further than before earns the whole timeout again.
         for _ in 0..2 {
             let started = Instant::now();
             while wait(&mut retry, answer(ErrorKind::Unavailable), &budget).await.is_ok() {
-                let since = Instant::now();
-                tokio::time::advance(Duration::from_millis(50)).await;
-                retry.catch_up(since);
+                let moving = || Some(Instant::now());
+                retry.clock.wait(tokio::time::sleep(Duration::from_millis(50)), moving).await;
+                retry.clock.end_attempt(true, moving);
             }
             let (took, rounding) = (started.elapsed(), Duration::from_millis(100));
             assert!((timeout - MAX_BACKOFF..timeout + rounding).contains(&took), "{took:?}");

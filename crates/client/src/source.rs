@@ -36,7 +36,8 @@ pub trait Source: Send {
     /// Waits until there are bytes at `offset`, and says how many can be had without waiting for
     /// more. 0 means that the body ends there.
     ///
-    /// This future may be dropped and asked for again, and must lose nothing by it.
+    /// This future may be dropped and asked for again, and must lose nothing by it: no bytes, and if the
+    /// source cannot be read again, no work that takes long.
     fn ready(&mut self, offset: u64) -> impl Future<Output = io::Result<u64>> + Send;
 
     /// Fills all of `pages` with the bytes from `offset` on, which `ready` has said are there.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::{Stream, stream};
 use keelhaul_model::object::{self, request, watch};
 
-use crate::operation::{Operation, Wait};
+use crate::operation::Operation;
 use crate::requests::Reply;
 use crate::{Change, ChangePage, Client, Result};
 
@@ -85,7 +85,6 @@ impl Client {
         wait: Duration,
         allow_partial: bool,
     ) -> Result<ChangePage> {
-        let wait = Wait::new(wait);
         let request = |_| {
             request::Operation::Watch(object::Watch {
                 bucket: bucket.to_owned(),
@@ -95,8 +94,8 @@ impl Client {
                     WatchFrom::Start => Some(watch::From::Start(true)),
                     WatchFrom::Cursor(cursor) => Some(watch::From::Cursor(cursor.clone())),
                 },
-                wait_ms: wait.left_ms(),
                 allow_partial,
+                ..Default::default()
             })
         };
         Operation::waiting(self, wait).call(request, Reply::Body, |_| None).await

@@ -226,6 +226,7 @@ impl Gateway {
             cut_off,
             origin: Some(session.began.origin),
             max_streams: self.max_streams,
+            grace_ms: map.keeper.grace_ms,
         })
     }
 }

@@ -264,6 +264,11 @@ impl Connection {
         self.shared().with(|state| state.liveness.slack())
     }
 
+    /// When a block's worth of bytes last crossed it, in either direction.
+    pub fn moved_at(&self) -> Option<Instant> {
+        self.shared().with(|state| state.moved_at())
+    }
+
     /// The bytes that it has carried in the last second or two. `None` unless its blocks are moving
     /// now, and the server is being heard.
     pub fn moving_bytes(&self) -> Option<u64> {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_client::{Client, ErrorKind};
+use keelhaul_client::{AttemptOutcome, Client, ErrorKind};
 use keelhaul_lab::farm::{BUCKET, client_at, connect};
 use keelhaul_lab::{Cluster, Lab, MIB, eventually, random_bytes};
 use tokio::runtime::Runtime;
@@ -81,6 +81,30 @@ fn o_79_a_pipe_leaves_a_gateway_that_cannot_record_its_checkpoint() {
             upload.write(piece.clone()).await.unwrap();
         }
         assert_eq!(upload.finish().await.unwrap().size, 160 * MIB as u64);
+    });
+}
+
+/// That gateway answers pings and trials, and holds such a request for seconds.
+#[test]
+fn o_80_a_download_that_gets_no_head_asks_another_gateway() {
+    with_two_shards(async |lab, _, _, other| {
+        let (client, log) = connect(lab, |config| config.connections = 2);
+        assert_eq!(put_all(&other, &random_bytes(1, MIB)).await, [Ok(()); NAMES]);
+        let mut names = (0..NAMES).map(|it| it.to_string());
+        let name = loop {
+            let name = names.next().expect("each shard has some");
+            if other.shard_of(BUCKET, &name).await.unwrap() == 1 {
+                break name;
+            }
+        };
+        client.ready().await.unwrap();
+        let own = log.gateway_at(0);
+        lab.network().partition(&[&own], &SECOND_SHARD);
+        let slow_reader = client.on_connection(0).with_read_ahead(0);
+        drop(slow_reader.get(BUCKET, &name, Default::default()).await.unwrap());
+        let attempts = log.take_attempts();
+        let refused = AttemptOutcome::Failed(ErrorKind::Unavailable);
+        assert!(attempts.iter().all(|it| it.outcome != refused), "{attempts:?}");
     });
 }
 

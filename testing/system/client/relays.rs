@@ -46,6 +46,25 @@ async fn p5_j_downloads_pass_the_uploads_that_wait_for_them() {
     relay_all(&with_slots(2).await, 2, false).await;
 }
 
+/// The downloads that get the first slots belong to the uploads that began last.
+#[tokio::test(flavor = "multi_thread")]
+async fn p5_j_uploads_that_have_no_bytes_yet_do_not_take_every_slot() {
+    const TASKS: u32 = 8;
+    let (farm, master) = (with_slots(2).await, &random_bytes(1, 4 * MIB));
+    farm.put("master", master).await;
+    let relay = async |number: u32| {
+        let mut upload = farm.client.upload(BUCKET, &number.to_string(), None, Default::default());
+        tokio::time::sleep(std::time::Duration::from_millis(50) * (TASKS - number)).await;
+        let slow = farm.client.with_read_ahead(256 << 10);
+        let mut download = slow.get(BUCKET, "master", Default::default()).await.unwrap();
+        while let Some(chunk) = download.next().await.unwrap() {
+            upload.write(chunk.to_vec()).await.unwrap();
+        }
+        assert_eq!(upload.finish().await.unwrap().size, master.len() as u64);
+    };
+    join_all((0..TASKS).map(relay)).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn p5_j_uploads_pass_them_beside_a_transfer_that_keeps_moving() {
     let farm = with_slots(3).await;

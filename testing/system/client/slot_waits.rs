@@ -59,3 +59,22 @@ async fn o_75_calls_for_a_dead_shard_leave_the_slots_to_the_others() {
         found = behind => assert_eq!(found.expect("it has had a slot").unwrap().size, 1),
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn p4_d_a_large_get_does_not_give_up_its_slot_to_queue_for_its_ranges() {
+    let cluster = Cluster::builder().set("gateway.max_streams=1").serve();
+    let farm = Farm::on(cluster, |config| config.connections = 2).await;
+    let body = random_bytes(1, 40 * MIB);
+    farm.put("a", &body).await;
+    farm.client.ready().await.unwrap();
+    let stalling = farm.client.with_read_ahead(0);
+    let stall = || stalling.get(BUCKET, "a", Default::default());
+    let _holder = stall().await.unwrap();
+    let download = farm.client.get(BUCKET, "a", Default::default()).await.unwrap();
+    let read = async {
+        sleep(Duration::from_millis(100)).await;
+        download.bytes().await
+    };
+    // The one behind it keeps the first slot that comes free.
+    assert!(tokio::join!(stall(), read).1.unwrap() == body);
+}

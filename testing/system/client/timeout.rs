@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use keelhaul_client::{Client, Config, Pages, PutOptions, Source};
 use keelhaul_lab::farm::{BUCKET, Farm, connect};
 use keelhaul_lab::one_minute::eventually;
@@ -67,6 +68,27 @@ async fn a_timeout_goes_by_the_runtimes_clock_however_far_that_lags() {
     })
     .await;
     farm.assert_holds("a", &body).await;
+}
+
+/// As an S3 front does with the download of a viewer who has paused.
+#[tokio::test]
+async fn o_82_a_reader_that_walks_away_from_its_wait_spends_no_time() {
+    let (farm, body) = (Farm::single().await, random_bytes(1, 24 * MIB));
+    farm.put("film", &body).await;
+    let client = farm.client.with_timeout(3 * SECOND);
+    at_the_pace_of(&farm, async {
+        let mut pieces = client.get(BUCKET, "film", <_>::default()).await.unwrap().into_stream();
+        let mut got = Vec::new();
+        while let Some(piece) = pieces.next().now_or_never() {
+            got.push(piece.expect("the connection has not run meanwhile").unwrap());
+        }
+        sleep(SECOND).await;
+        client.drop_connections();
+        sleep(4 * SECOND).await;
+        got.extend(pieces.try_collect::<Vec<_>>().await.unwrap());
+        assert!(got.concat() == body);
+    })
+    .await;
 }
 
 /// A file on a disk that pauses.

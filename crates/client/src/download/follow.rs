@@ -2,7 +2,6 @@
 
 use std::fmt;
 use std::future::poll_fn;
-use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::{FutureExt, Stream, stream};
@@ -18,21 +17,17 @@ use super::inflow::{Arrival, EARLY_END, Inflow, reader_of};
 use super::stand_in::{KnownBy, stand_in};
 use super::{Chunk, PIECE_BYTES};
 use crate::error::Fault;
-use crate::operation::{Opening, Operation, Wait};
+use crate::hedge::Goal;
+use crate::operation::{Opening, Operation, WAIT_IS_PROGRESS};
 use crate::timing::ANSWER_TIME;
 use crate::{Client, Error, ErrorKind, FollowOptions, Metadata, ObjectInfo, Result};
-
-/// A stream that has waited this long for its writer without failing has shown that all was well. A
-/// gateway that cannot reach the upload says so sooner.
-const SILENCE_IS_PROGRESS: Duration = Duration::from_secs(10);
 
 impl Client {
     /// Follows the name's [live](crate::PutOptions::live) upload, or reads its object if it has none.
     /// It returns once it is known which.
     pub async fn follow(&self, bucket: &str, name: &str, options: FollowOptions) -> Result<Follow> {
-        let wait = Wait::new(options.wait);
         let mut follow = Follow {
-            operation: Operation::waiting(self, wait),
+            operation: Operation::waiting(self, options.wait),
             bucket: bucket.into(),
             name: name.into(),
             upload: Vec::new(),
@@ -43,10 +38,10 @@ impl Client {
             inflow: Inflow::new(self, None, None),
             ending: None,
         };
-        follow.open(wait).await?;
+        follow.open().await?;
         let upload = KnownBy::Upload(follow.upload[..].into());
         follow.inflow.set_stand_in(stand_in(self, bucket.into(), name.into(), upload));
-        follow.operation.retry.waits_until = None;
+        follow.operation.retry.progress();
         Ok(follow)
     }
 }
@@ -94,7 +89,6 @@ impl Follow {
     /// If the future is dropped before it completes, no bytes are lost.
     #[allow(clippy::should_implement_trait)]
     pub async fn next(&mut self) -> Result<Option<Chunk>> {
-        self.operation.retry.restart_clock();
         loop {
             if let Some(ending) = &self.ending {
                 return ending.clone().map(|()| None);
@@ -155,13 +149,17 @@ impl Follow {
             return self.operation.wait("the next bytes", arrival).await;
         }
         let since = Instant::now();
-        let arrival = self.operation.wait_without_timeout("the writer", arrival).await;
+        let arrival = match self.operation.retry.is_failing() {
+            // The wait has no end either way, but gateways that go on refusing must use up the timeout.
+            true => {
+                self.operation.wait_behind("the writer", arrival, || Some(Instant::now())).await
+            }
+            false => self.operation.wait_without_timeout("the writer", arrival).await,
+        };
         // As for the writer, gateways that are lost while it rests do not add up.
         let lost_gateway = arrival.as_ref().is_err_and(Fault::has_lost_gateway);
-        match since.elapsed() >= if lost_gateway { ANSWER_TIME } else { SILENCE_IS_PROGRESS } {
-            true => self.operation.retry.progress(),
-            false if self.operation.retry.is_failing() => {}
-            false => self.operation.retry.excuse(since),
+        if since.elapsed() >= if lost_gateway { ANSWER_TIME } else { WAIT_IS_PROGRESS } {
+            self.operation.retry.progress();
         }
         arrival
     }
@@ -211,24 +209,24 @@ impl Follow {
     /// Opens a new stream for the rest of the same upload (O-166).
     async fn resume(&mut self, fault: Option<Fault>) -> Result<()> {
         self.inflow.recover(&mut self.operation, fault).await?;
-        self.open(Wait::new(Duration::ZERO)).await
+        self.open().await
     }
 
     /// Makes attempts until one brings a head.
-    async fn open(&mut self, wait: Wait) -> Result<()> {
+    async fn open(&mut self) -> Result<()> {
         let Self { operation, bucket, name, upload, next, .. } = self;
         let request = |_| {
             request::Operation::Follow(object::Follow {
                 bucket: bucket.to_string(),
                 name: name.to_string(),
                 offset: next.offset,
-                wait_ms: wait.left_ms(),
                 upload: upload.clone(),
+                ..Default::default()
             })
         };
-        let (exchange, start) = loop {
-            let exchange = operation.open(request, Opening::without_body(true, false)).await?;
-            let head = operation.wait("an answer", exchange.stream.head()).await;
+        let (mut exchange, start) = loop {
+            let mut exchange = operation.open(request, Opening::without_body(true, false)).await?;
+            let head = operation.race("an answer", &mut exchange, Goal::Head).await;
             let start = head.and_then(|head| {
                 let start =
                     FollowStart::decode(head.ok_or(Fault::Garbled("the answer has no head"))?)?;
@@ -246,6 +244,7 @@ impl Follow {
         (self.upload, self.next.salt) = (start.upload, start.salt);
         self.object = start.object.map(|it| ObjectInfo { metadata: start.metadata.clone(), ..it });
         self.metadata = start.metadata.unwrap_or_default();
+        exchange.begin_body(false);
         self.inflow.set(exchange);
         Ok(())
     }

@@ -34,7 +34,7 @@ use self::stand_in::{KnownBy, stand_in};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::hedge::Goal;
-use crate::operation::{Opening, Operation, Wait};
+use crate::operation::{Opening, Operation};
 use crate::{Client, Condition, Error, GetOptions, ObjectInfo, Range, Result};
 
 /// How much [`Download::into_stream`] gathers into one piece, if it has arrived.
@@ -44,13 +44,13 @@ impl Client {
     /// Starts to read an object, and returns once its description has come.
     pub async fn get(&self, bucket: &str, name: &str, options: GetOptions) -> Result<Download> {
         let (bucket, name) = (bucket.into(), name.into());
-        let wait = Wait::new(options.wait);
-        let mut fetcher = Fetcher { operation: Operation::waiting(self, wait), bucket, name };
+        let mut fetcher =
+            Fetcher { operation: Operation::waiting(self, options.wait), bucket, name };
         let accept = |start| Cursor::new(start, &options);
         // An application that limits its read-ahead has said that it reads slowly.
         let may_be_small = self.read_ahead.is_none();
-        let (exchange, cursor) = fetcher.open(&options, wait, may_be_small, accept).await?;
-        fetcher.operation.retry.waits_until = None;
+        let (exchange, cursor) = fetcher.open(&options, may_be_small, accept).await?;
+        fetcher.operation.retry.progress();
         let mut download = Download::new(fetcher, cursor, Some(exchange));
         download.close_if_done();
         Ok(download)
@@ -103,7 +103,6 @@ impl Download {
         if let Some(error) = &self.error {
             return Err(error.clone());
         }
-        self.fetcher.operation.retry.restart_clock();
         while !self.cursor.rest().is_empty() {
             let fault = match self.receive().await {
                 Ok(Some(chunk)) if chunk.is_empty() => continue,
@@ -200,8 +199,7 @@ impl Download {
         let is_small =
             self.fetcher.operation.client.read_ahead.is_none() && self.remaining() <= SMALL_BYTES;
         let accept = |start| self.cursor.resume(&start);
-        let (exchange, ()) =
-            self.fetcher.open(&options, Wait::new(options.wait), is_small, accept).await?;
+        let (exchange, ()) = self.fetcher.open(&options, is_small, accept).await?;
         self.inflow.set(exchange);
         Ok(())
     }
@@ -244,19 +242,18 @@ impl Fetcher {
     async fn open<T>(
         &mut self,
         options: &GetOptions,
-        wait: Wait,
         mut may_be_small: bool,
         mut accept: impl FnMut(GetStart) -> Result<T, Fault>,
     ) -> Result<(Exchange, T)> {
         let Self { operation, bucket, name } = self;
         let uncached = operation.client.is_uncached;
-        let request = |_| request_for((bucket, name), options, wait, uncached);
+        let request = |_| request_for((bucket, name), options, uncached);
         // Only the head tells whether a download is small, which here means that its first credit
         // covers all of it. One that turns out larger leaves its reserved slot, and waits again.
         loop {
             let opening = Opening::without_body(true, may_be_small);
             let mut exchange = operation.open(request, opening).await?;
-            let head = operation.race(&mut exchange, Goal::Head).await;
+            let head = operation.race("an answer", &mut exchange, Goal::Head).await;
             let start = head.and_then(|head| {
                 Ok(GetStart::decode(head.ok_or(Fault::Garbled("the answer has no head"))?)?)
             });
@@ -279,7 +276,6 @@ impl Fetcher {
 fn request_for(
     (bucket, name): (&str, &str),
     options: &GetOptions,
-    wait: Wait,
     uncached: bool,
 ) -> request::Operation {
     request::Operation::Get(Get {
@@ -289,8 +285,8 @@ fn request_for(
         condition: options.condition.map(Condition::to_wire),
         version: options.version,
         version_id: options.version_id,
-        wait_ms: wait.left_ms(),
         uncached,
+        ..Get::default()
     })
 }
 

@@ -2,9 +2,8 @@
 //! brings a block first (O-80). So it is never worse off for having asked.
 
 use std::future::{pending, poll_fn};
-use std::time::Duration;
 
-use keelhaul_model::object::GetStart;
+use keelhaul_model::object::{GetStart, Trial};
 use prost::Message;
 use tokio::time::Instant;
 
@@ -13,7 +12,7 @@ use super::{Download, Fetcher, request_for};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::hedge::{LEAST_DELAY, Step, Waiter, has_outrun};
-use crate::operation::{Opening, Wait};
+use crate::operation::Opening;
 
 impl Download {
     /// The next arrival, which has been [waited for briefly](crate::operation::Operation::wait_briefly).
@@ -32,8 +31,13 @@ impl Download {
                 rival.set_version(Some(self.cursor.object.version));
                 self.fetcher.operation.go_on_in(&rival);
                 if let Some(outrun) = self.inflow.take() {
-                    if has_outrun(took, since.elapsed()) {
-                        self.fetcher.operation.client.pool().was_outrun(&outrun.gateway);
+                    // New streams go first, so a rival wins wherever bulk takes turns.
+                    if let Some(link) = outrun.link().filter(|_| has_outrun(took, since.elapsed()))
+                    {
+                        let Fetcher { operation, bucket, name } = &self.fetcher;
+                        let subject =
+                            || Trial { bucket: bucket.to_string(), name: name.to_string() };
+                        operation.client.pool().doubt(&link, subject);
                     }
                     outrun.stream.cancel_to_repeat();
                 }
@@ -58,10 +62,9 @@ impl Download {
             self.inflow.with(excuse).unwrap_or(true)
         };
         let open = |link: &_| {
-            let (options, wait) = (self.options_for_rest(), Wait::new(Duration::ZERO));
-            let request = request_for((bucket, name), &options, wait, client.is_uncached);
+            let request = request_for((bucket, name), &self.options_for_rest(), client.is_uncached);
             let frame = operation.frame_for(request, &Opening::without_body(true, is_small));
-            self.inflow.with(|it| it.rival(link, &frame, operation.retry.limit()))?
+            self.inflow.with(|it| it.rival(link, &frame))?
         };
         let mut gateways = vec![own];
         loop {

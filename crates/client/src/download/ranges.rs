@@ -6,11 +6,14 @@
 use std::ops::Range;
 use std::{io, iter};
 
+use futures::future::try_join_all;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::{Chunk, Download, Fetcher};
 use crate::Result;
 use crate::operation::Operation;
+use crate::timing::SETTLE_TIME;
 
 /// A shorter range ends before its window has grown enough to pay for its request.
 pub(super) const LEAST_RANGE_BYTES: u64 = 16 << 20;
@@ -58,16 +61,29 @@ impl Download {
             return self.write_all(sink_for(0..size)).await;
         }
 
-        let whole = self.inflow.take();
-        whole.into_iter().for_each(|exchange| self.fetcher.operation.succeed(exchange));
         let length = size.div_ceil(turns.len() as u64 + 1);
         let length = length.next_multiple_of(client.pool().stripe_size().bytes());
-        for Range { start, end } in missing {
-            for start in (0..(end - start).div_ceil(length)).map(|index| start + index * length) {
-                let range = start..end.min(start + length);
-                let (mut part, sink) = (self.part(range.clone()), sink_for(range));
-                parts.spawn(async move { (part.write_all(sink).await, part.cursor) });
+        let cut = |Range { start, end }: Range<u64>| {
+            let starts =
+                (0..(end - start).div_ceil(length)).map(move |index| start + index * length);
+            starts.map(move |start| start..end.min(start + length))
+        };
+        let ranges: Vec<_> = missing.into_iter().flat_map(cut).collect();
+        let mut downloads: Vec<_> = ranges.iter().map(|range| self.part(range.clone())).collect();
+        // Its own stream keeps its version, and its slot, until every range has one.
+        if parts.is_empty() {
+            let opened =
+                timeout(SETTLE_TIME, try_join_all(downloads.iter_mut().map(|it| it.resume(None))));
+            if !matches!(opened.await, Ok(Ok(_))) {
+                drop((downloads, turns));
+                return self.write_all(sink_for(0..size)).await;
             }
+        }
+        let whole = self.inflow.take();
+        whole.into_iter().for_each(|exchange| self.fetcher.operation.succeed(exchange));
+        for (mut part, range) in downloads.into_iter().zip(ranges) {
+            let sink = sink_for(range);
+            parts.spawn(async move { (part.write_all(sink).await, part.cursor) });
         }
         let written = self.join(parts).await;
         written.inspect_err(|error| self.error = Some(error.clone()))

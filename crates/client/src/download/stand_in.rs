@@ -75,7 +75,7 @@ impl Version {
     async fn keep_in_turn(self, after: Duration) {
         sleep(after).await;
         loop {
-            let turn = self.client.pool().keeping.turn().await;
+            let turn = self.client.pool().keeping().turn().await;
             if self.hold(true).await.is_err_and(|error| error.is_lasting()) {
                 return;
             }
@@ -109,7 +109,8 @@ impl Version {
             Operation::read(&self.client).open(request, Opening::without_body(true, false)).await
         };
         // Boxed, since a front may have very many of these, and they spend their time below.
-        let exchange = Box::pin(open).await?;
+        let mut exchange = Box::pin(open).await?;
+        exchange.begin_body(false);
         loop {
             match timeout(at_least(2 * ANSWER_TIME), exchange.stream.closed()).await {
                 Ok(ending) => return Err(Fault::from(ending).into_error()),

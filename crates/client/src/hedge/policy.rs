@@ -24,7 +24,7 @@ pub(crate) enum Step {
     Write,
     /// A read whose answer is a document, such as a page of a list.
     Page,
-    /// A transfer's next block, or a large upload's commit.
+    /// A large download's head, a transfer's next block, or a large upload's commit.
     Transfer,
     /// A gateway's trial, which waits for no disk.
     Trial,

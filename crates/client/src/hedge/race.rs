@@ -1,4 +1,4 @@
-//! A small call's attempts, from the first until one of them has an answer.
+//! The attempts at a small call, or at a download's head, from the first until one of them has an answer.
 
 use std::future::poll_fn;
 use std::mem;
@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 use bytes::Bytes;
 use futures::FutureExt;
 use keelhaul_model::ErrorKind;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::policy::{LEAST_DELAY, MOST_ATTEMPTS, Sequel, has_outrun, sequel};
 use super::{Step, Waiter};
@@ -33,7 +33,6 @@ pub(crate) struct Entrant {
     /// It is let go when no more rivals are to be sent, since it holds a put's body.
     frame: Option<Arc<FirstFrame>>,
     step: Step,
-    limit: Instant,
     /// The gateways that have had an attempt, or are known to lack what the call needs.
     gateways: Vec<Arc<str>>,
     is_put: bool,
@@ -47,19 +46,13 @@ pub(crate) struct Entrant {
 type Reply = Result<Option<Bytes>, Fault>;
 
 impl Entrant {
-    pub(crate) fn new(
-        frame: Arc<FirstFrame>,
-        step: Step,
-        limit: Instant,
-        lacking: Option<Arc<str>>,
-    ) -> Box<Self> {
+    pub(crate) fn new(frame: Arc<FirstFrame>, step: Step, lacking: Option<Arc<str>>) -> Box<Self> {
         Box::new(Self {
             is_put: frame.is_put(),
             is_set: frame.is_set(),
             may_take_effect: step == Step::Write && !frame.is_question,
             frame: Some(frame),
             step,
-            limit,
             gateways: Vec::from_iter(lacking),
             rivals: Vec::new(),
             in_doubt: 0,
@@ -108,7 +101,7 @@ impl Entrant {
             let may_grow = self.frame.is_some() && all().count() < MOST_ATTEMPTS;
             let holds_body = self.frame.as_ref().is_some_and(|it| !it.body.is_empty());
             let has_excuse = || all().any(|it| it.waits_its_turn(pool));
-            let open = |link: &_| own.rival(link, self.frame.as_ref()?, self.limit);
+            let open = |link: &_| own.rival(link, self.frame.as_ref()?);
             let (index, reply) = tokio::select! {
                 biased;
                 reply = first_reply => reply,
@@ -143,7 +136,13 @@ impl Entrant {
     fn blame_the_outrun(&self, winner: &Exchange, pool: &Pool) {
         let took = winner.began.elapsed();
         for loser in self.rivals.iter().filter(|it| has_outrun(took, it.began.elapsed())) {
-            pool.was_outrun(&loser.gateway);
+            match self.step {
+                // A busy gateway rightly has transfers wait.
+                Step::Transfer => {
+                    loser.link().iter().for_each(|it| pool.doubt(it, Default::default))
+                }
+                _ => pool.was_outrun(&loser.gateway),
+            }
             pool.hedges.refund();
         }
     }

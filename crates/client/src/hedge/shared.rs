@@ -36,7 +36,9 @@ impl Hedges {
 
     /// An attempt has been answered in `took`.
     pub(super) fn record(&self, step: Step, took: Duration) {
-        self.usual[step as usize].lock().record(took);
+        if step != Step::Transfer {
+            self.usual[step as usize].lock().record(took);
+        }
         self.budget.earn();
     }
 }

@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 use super::Link;
 use super::credentials::Credentials;
 use super::gateways::{Address, Gateways};
+use super::keeping::Keeping;
 use super::load::Load;
 use crate::error::Fault;
 use crate::stripe::StripeSize;
@@ -33,6 +34,7 @@ pub(super) struct Directory {
     pub(super) discover: bool,
     pub(super) credentials: Credentials,
     pub(super) stripe_size: StripeSize,
+    pub(super) keeping: Keeping,
     /// The least that any gateway has named.
     pub(super) max_streams: AtomicU32,
     budget: Budget,
@@ -58,6 +60,7 @@ impl Directory {
         Ok(Self {
             gateways: Mutex::new(gateways),
             names,
+            keeping: Keeping::new(config.connections),
             discover: config.discover,
             credentials: Credentials::new(config)?,
             stripe_size: StripeSize::default(),
@@ -126,6 +129,7 @@ impl Directory {
             Ok((connection, welcome)) => {
                 gateways.answered(&address);
                 self.stripe_size.update(welcome.stripe_bytes);
+                self.keeping.learn_grace(welcome.grace_ms);
                 if welcome.max_streams > 0 {
                     self.max_streams.fetch_min(welcome.max_streams, Relaxed);
                 }

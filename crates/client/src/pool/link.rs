@@ -62,9 +62,15 @@ impl Link {
         !self.is_good()
     }
 
-    /// Whether what stands still on it would probably move on another.
-    pub(crate) fn holds_calls(&self) -> bool {
-        self.status() >= Status::CutOff || self.record.lock().holds_calls(Instant::now())
+    /// Whether what stands still on it would probably move on another, if it `is_busy` or if it is not.
+    pub(crate) fn holds_calls(&self, is_busy: bool) -> bool {
+        self.status() >= Status::CutOff || self.record.lock().holds_calls(is_busy, Instant::now())
+    }
+
+    /// Whether blocks have crossed it `within` so long, or its gateway says that it holds them back (T-72).
+    pub(crate) fn is_busy(&self, within: Duration) -> bool {
+        self.connection.turn_wait().is_some()
+            || self.connection.moved_at().is_some_and(|at| at.elapsed() < within)
     }
 
     /// Whether its latest ping has met a queue.

@@ -14,7 +14,6 @@ mod load;
 mod membership;
 mod monitor;
 mod pacing;
-mod pulse;
 mod record;
 mod rivals;
 mod route;
@@ -42,14 +41,15 @@ use self::keeping::Keeping;
 pub(crate) use self::link::Link;
 pub(crate) use self::load::Outstanding;
 use self::pacing::Turns;
-pub(crate) use self::pulse::Pulse;
 use self::record::Status;
 use self::route::Candidate;
 pub(crate) use self::route::Route;
 use self::spares::Spares;
 pub(crate) use self::spares::{Presence, Transfer};
+use crate::clock::Clock;
 use crate::hedge::Hedges;
 use crate::stripe::StripeSize;
+use crate::timing::SETTLE_TIME;
 use crate::{Config, Error, Observer, Result};
 
 /// While the pool makes its first connections, each takes only so many streams. A burst that all went
@@ -63,8 +63,6 @@ pub(crate) struct Pool {
     pub(crate) turns: Turns,
     pub(crate) hedges: Hedges,
     pub(crate) budget: Budget,
-    pub(crate) keeping: Keeping,
-    pub(crate) pulse: Arc<Pulse>,
     directory: Directory,
     observer: Option<Arc<dyn Observer>>,
     /// Wakes waiters when a subchannel gets a connection or fails to, or a connection's status changes.
@@ -119,8 +117,6 @@ impl Pool {
             turns: Turns::new(),
             hedges: Hedges::new(),
             budget: budget.clone(),
-            keeping: Keeping::new(config.connections),
-            pulse: Arc::new(Pulse::new()),
             directory: Directory::new(config, budget)?,
             observer,
             changed: Notify::new(),
@@ -147,6 +143,10 @@ impl Pool {
 
     pub(crate) fn stripe_size(&self) -> &StripeSize {
         &self.directory.stripe_size
+    }
+
+    pub(crate) fn keeping(&self) -> &Keeping {
+        &self.directory.keeping
     }
 
     pub(crate) fn max_streams(&self) -> u32 {
@@ -185,6 +185,11 @@ impl Pool {
         self.links().chain(retiring).chain(self.detour.link()).collect()
     }
 
+    /// When a block last crossed any connection.
+    pub(crate) fn moved_at(&self) -> Option<Instant> {
+        self.all_links().iter().filter_map(|link| link.connection.moved_at()).max()
+    }
+
     pub(crate) fn has_streams(&self) -> bool {
         self.all_links().iter().any(|link| link.connection.open_streams() > 0)
     }
@@ -192,6 +197,16 @@ impl Pool {
     /// Whether any attempt is waiting for a slot.
     pub(crate) fn has_waiters(&self) -> bool {
         self.links().any(|link| link.connection.waiting() > 0)
+    }
+
+    /// Returns once that has been so after a while, and before any [spare](spares) is dialled.
+    pub(crate) async fn until_crowded(&self) {
+        loop {
+            tokio::time::sleep(SETTLE_TIME / 2).await;
+            if self.has_waiters() {
+                return;
+            }
+        }
     }
 
     /// Brings `link`'s status up to date.
@@ -212,14 +227,14 @@ impl Pool {
     }
 
     /// Waits until `count` subchannels have a connection, and returns one of them.
-    pub(crate) async fn connected(&self, count: usize, limit: Instant) -> Result<Arc<Link>> {
+    pub(crate) async fn connected(&self, count: usize, clock: Clock) -> Result<Arc<Link>> {
         loop {
             let changed = self.changed.notified();
             if let Some(link) = self.links().nth(count - 1) {
                 return Ok(link);
             }
             self.check_welcome()?;
-            timeout_at(limit, changed).await.map_err(|_| self.unreachable())?;
+            clock.wait(changed, || None).await.ok_or_else(|| self.unreachable())?;
         }
     }
 
@@ -243,7 +258,7 @@ impl Pool {
         route: Route<'_>,
         transfer: Option<Transfer>,
         open: impl Fn(&Link) -> Open + Send + Sync + 'static,
-        limit: impl Fn() -> Instant + Send + 'static,
+        clock: Clock,
     ) -> Result<(ClientStream, Arc<Link>)> {
         let Route { subchannel, is_small, .. } = route;
         let [avoid, lacking] = [route.avoid, route.lacking].map(|it| it.map(Box::<str>::from));
@@ -251,7 +266,7 @@ impl Pool {
         let mut waiting: BoxFuture<_> = Box::pin(async move {
             let (avoid, lacking) = (avoid.as_deref(), lacking.as_deref());
             let route = Route { subchannel, is_small, avoid, lacking };
-            let mut opening = std::pin::pin!(async {
+            let opening = async {
                 let spare = transfer.filter(|_| !is_small);
                 // Boxed, so that small operations do not carry room for a dial.
                 let spare = spare.map(|it| Box::pin(self.open_on_spare(it, &open)));
@@ -260,14 +275,12 @@ impl Pool {
                     opened = self.wait_and_open(route, &open) => opened,
                     Some(opened) = OptionFuture::from(spare) => Ok(opened),
                 }
-            });
-            loop {
-                match timeout_at(limit(), &mut opening).await {
-                    Ok(opened) => return opened,
-                    Err(_) if limit() <= Instant::now() => return Err(self.why_no_slot(subchannel)),
-                    Err(_) => {}
-                }
-            }
+            };
+            // A transfer only waits its turn while those that have the slots are moving.
+            let moved_at = || if is_small { None } else { self.moved_at() };
+            let opened = clock.wait(opening, moved_at).await;
+            clock.end_attempt(false, moved_at);
+            opened.unwrap_or_else(|| Err(self.why_no_slot(subchannel)))
         });
         // It joins the queue here, since tasks do not start in the order in which they are spawned.
         if let Some(opened) = (&mut waiting).now_or_never() {

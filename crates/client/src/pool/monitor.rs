@@ -25,7 +25,6 @@ pub(super) async fn run(pool: Arc<Pool>) {
         sleep(POLL_PERIOD).await;
         let now = Instant::now();
         let links = pool.all_links();
-        pool.pulse.beat(links.iter().any(|link| link.connection.moving_bytes().is_some()));
         let best = links.iter().filter_map(|link| link.connection.best_round_trip()).min();
         for link in &links {
             // Pings keep a slow connection's cost up, so that no request has to find that out.

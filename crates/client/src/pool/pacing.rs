@@ -33,9 +33,9 @@ impl Turns {
         Self { free: Semaphore::new(BURST), taken: Notify::new() }
     }
 
-    /// Waits for a turn, but leaves the transfer time before its `limit`.
-    pub(crate) async fn take(&self, limit: Instant) {
-        let longest = (limit - Instant::now()).mul_f64(rand::random_range(0.3..0.6));
+    /// Waits for a turn, but leaves the transfer time of what it has `left`.
+    pub(crate) async fn take(&self, left: Duration) {
+        let longest = left.mul_f64(rand::random_range(0.3..0.6));
         if let Ok(Ok(turn)) = timeout(longest, self.free.acquire()).await {
             turn.forget();
             self.taken.notify_one();
@@ -77,7 +77,7 @@ mod tests {
     async fn last_turn_ms(delay: Duration, timeout: Duration) -> u128 {
         let (turns, began) = (Turns::new(), Instant::now());
         tokio::select! {
-            _ = join_all((0..BURST + 100).map(|_| turns.take(began + timeout))) => {}
+            _ = join_all((0..BURST + 100).map(|_| turns.take(timeout))) => {}
             () = turns.give_out(|| (began.elapsed() >= 1000 * MS).then_some(delay)) => {}
         }
         began.elapsed().as_millis()

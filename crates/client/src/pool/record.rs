@@ -37,10 +37,21 @@ pub(super) enum Verdict {
     Failed,
 }
 
+/// What became of an attempt that has lost a race by far. Worse is more.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(super) enum Loss {
+    Late,
+    /// It has been given up, or has had long enough.
+    Unanswered,
+    /// It is a trial, and the gateway could not serve it though its link is well.
+    Failed,
+}
+
 #[derive(Default)]
 pub(super) struct Record {
     outrun_at: Option<Instant>,
     unanswered_at: Option<Instant>,
+    failed_at: Option<Instant>,
     /// When an unbroken run of lost trials began, and the status that it has earned.
     losing: Option<(Instant, Status)>,
     wanted: Option<Trial>,
@@ -60,15 +71,17 @@ impl Record {
         }
     }
 
-    /// The attempt that has lost `is_unanswered` if it has been given up, or has had long enough.
-    pub(super) fn was_outrun(&mut self, is_unanswered: bool, now: Instant) {
+    pub(super) fn was_outrun(&mut self, loss: Loss, now: Instant) {
         self.outrun_at = Some(now);
-        self.unanswered_at = is_unanswered.then_some(now).or(self.unanswered_at);
+        self.unanswered_at = (loss >= Loss::Unanswered).then_some(now).or(self.unanswered_at);
+        self.failed_at = (loss == Loss::Failed).then_some(now).or(self.failed_at);
     }
 
-    /// Whether the gateway has lately left a call unanswered that another has answered.
-    pub(super) fn holds_calls(&self, now: Instant) -> bool {
-        self.unanswered_at.is_some_and(|at| now < at + SETTLE_TIME)
+    /// Whether the gateway has lately left a call unanswered that another has answered. One that `is_busy` does
+    /// that now and then, so it must have failed a trial.
+    pub(super) fn holds_calls(&self, is_busy: bool, now: Instant) -> bool {
+        let at = if is_busy { self.failed_at } else { self.unanswered_at };
+        at.is_some_and(|at| now < at + SETTLE_TIME)
     }
 
     /// Says whether a trial is now due. One about a name goes before one about none.
@@ -112,6 +125,24 @@ mod tests {
     use serde_json::Value;
 
     use super::*;
+
+    #[test]
+    fn o_81_the_shared_cases_of_uploads() {
+        let table = include_str!("../../../../docs/spec/vectors/hedges.json");
+        for case in serde_json::from_str::<Value>(table).unwrap()["uploads"].as_array().unwrap() {
+            let loss = match case["loss"].as_str().unwrap() {
+                "late" => Loss::Late,
+                "unanswered" => Loss::Unanswered,
+                "failed" => Loss::Failed,
+                other => panic!("{other} is no loss"),
+            };
+            let (mut record, lost_at) = (Record::default(), Instant::now());
+            record.was_outrun(loss, lost_at);
+            let now = lost_at + Duration::from_millis(case["ago_ms"].as_u64().unwrap());
+            let leaves = record.holds_calls(case["busy"] == true, now);
+            assert_eq!(case["leaves"], leaves, "{}", case["why"]);
+        }
+    }
 
     #[test]
     fn o_81_the_shared_cases_of_trials() {

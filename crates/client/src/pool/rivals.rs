@@ -6,7 +6,7 @@ use keelhaul_mux::Place;
 use tokio::time::Instant;
 
 use super::link::QUEUE_BYTES;
-use super::record::Status;
+use super::record::{Loss, Status};
 use super::{Link, Pool};
 use crate::hedge::{Elsewhere, LEAST_DELAY};
 
@@ -62,14 +62,14 @@ impl Pool {
         bytes >= QUEUE_BYTES && link.lags() && !self.links().any(is_witness)
     }
 
-    /// An attempt at `gateway` has lost a race by far.
+    /// A small call at `gateway` has lost a race by far.
     pub(crate) fn was_outrun(&self, gateway: &str) {
-        self.blame(gateway, true);
+        self.blame(gateway, Loss::Unanswered);
     }
 
-    pub(super) fn blame(&self, gateway: &str, is_unanswered: bool) {
+    pub(super) fn blame(&self, gateway: &str, loss: Loss) {
         for link in self.all_links().iter().filter(|it| *it.gateway == *gateway) {
-            link.record.lock().was_outrun(is_unanswered, Instant::now());
+            link.record.lock().was_outrun(loss, Instant::now());
             self.judge(link);
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A client that only has transfers has no calls to race, and nor has a connection that calls pass over. So
 //! whatever casts doubt on a gateway starts a *trial*: a small call that is hedged like any other (O-81).
-//! A late ping, an upload that stands still and the gateway's own word are such causes, and decide nothing.
+//! A late ping, an upload that stands still, a download that is overtaken and the gateway's own word are such
+//! causes, and decide nothing.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use keelhaul_mux::{ClientStream, Credit, Open};
 use prost::Message;
 use tokio::time::{Instant, timeout_at};
 
-use super::record::Verdict;
+use super::record::{Loss, Verdict};
 use super::{Link, Pool};
 use crate::error::Fault;
 use crate::hedge::{Step, Waiter, has_outrun};
@@ -89,11 +90,13 @@ impl Pool {
                 return Verdict::Cleared;
             },
         }
-        self.blame(&link.gateway, false);
+        self.blame(&link.gateway, Loss::Late);
         self.hedges.refund();
         _ = timeout_at(since + UNANSWERED_AFTER, own.as_mut()).await;
-        if own.as_mut().output_mut().is_none_or(|it| *it == Some(false)) {
-            self.blame(&link.gateway, true);
+        match own.as_mut().output_mut() {
+            None if link.lags() => self.blame(&link.gateway, Loss::Unanswered),
+            None | Some(Some(false)) => self.blame(&link.gateway, Loss::Failed),
+            Some(_) => {}
         }
         _ = timeout_at(since + time, own.as_mut()).await;
         match own.take_output() {

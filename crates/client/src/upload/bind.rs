@@ -47,7 +47,7 @@ impl Client {
         while question.key().is_some_and(Key::needs_binding) {
             let opening = Opening { is_small: true, only_asks: true, ..Opening::default() };
             let mut exchange = question.open(&request, opening).await?;
-            match question.race(&mut exchange, Goal::Head).await {
+            match question.race("an answer", &mut exchange, Goal::Head).await {
                 // The key has a result, which the real put will get.
                 Ok(_) => break,
                 Err(Fault::Answered(it)) if matches!(it.kind, KeyReused | ConditionFailed) => break,

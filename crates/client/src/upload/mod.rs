@@ -6,7 +6,6 @@ mod burst;
 mod cadence;
 mod checksum;
 mod handle;
-mod outflow;
 mod reader;
 mod send;
 mod stuck;
@@ -22,7 +21,7 @@ use keelhaul_model::object::{IdempotencyKey, PartId, Put, PutEnd, PutStart, requ
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease};
 use prost::Message;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, timeout_at};
 
 use self::backlog::Backlog;
 pub(crate) use self::cadence::Cadence;
@@ -34,7 +33,6 @@ use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::{Opening, Operation};
 use crate::requests::written;
-use crate::timing::POLL_PERIOD;
 use crate::{Client, Error, ObjectInfo, PutOptions, Result, Source, Written, memory};
 
 /// A small body leaves with its request, and so takes one round trip.
@@ -111,13 +109,7 @@ impl Client {
                 (|key| request(key, resume, start_over), |key| request(key, true, false));
             let opened =
                 body.open(&mut operation, attempt, (!resume).then_some(salt), &mut is_small);
-            let (mut exchange, first_blocks) = match opened.await {
-                Ok(opened) => opened,
-                Err(error) => {
-                    body.outlast(&mut operation, error).await?;
-                    continue;
-                }
-            };
+            let (mut exchange, first_blocks) = opened.await?;
             let sender = Sender::new(&mut operation, &mut body, &mut exchange, &resumption);
             let fault = match sender.run(resume, first_blocks).await {
                 Ok(written) => {
@@ -149,9 +141,8 @@ impl Client {
                 Err(stop) => stop.into_fault(),
             };
             body.note_failure(&exchange, &fault);
-            if let Err(error) = operation.recover(exchange, fault).await {
-                body.outlast(&mut operation, error).await?;
-            }
+            let recovered = body.reader.beside(operation.recover(exchange, fault)).await;
+            recovered.map_err(|error| operation.give_up(error.into()))??;
         }
     }
 }
@@ -245,10 +236,6 @@ struct Body<S> {
     slow_account: Option<Account>,
     checkpoint: Checkpoint,
     cadence: Option<Box<Cadence>>,
-    /// The furthest that it has left, in any attempt.
-    gone: u64,
-    /// It lost its stream while it waited for its source, which is not known to have given anything since.
-    rests: bool,
 }
 
 /// What is known of the upload's checkpoint.
@@ -276,8 +263,6 @@ impl<S: Source> Body<S> {
             slow_account: None,
             checkpoint: if resume { Checkpoint::Expected } else { Checkpoint::NotHeardOf },
             cadence: None,
-            gone: 0,
-            rests: false,
         }
     }
 
@@ -291,25 +276,6 @@ impl<S: Source> Body<S> {
         }
         // Two processes that both kept asking would take the checkpoint from each other for ever (O-28).
         self.cadence.take_if(|_| fault.kind() == ErrorKind::Superseded);
-    }
-
-    /// Gives `error` back, unless the operation has only run out of time while its source had nothing for it.
-    /// It then has a new timeout, as it does once more when the source has something.
-    async fn outlast(&mut self, operation: &mut Operation, error: Error) -> Result<()> {
-        use ErrorKind::{Busy, Draining, OutcomeUnknown, TimedOut, Unavailable};
-        let may_pass =
-            matches!(error.cause_kind(), Busy | Draining | OutcomeUnknown | TimedOut | Unavailable);
-        if !self.rests
-            || !may_pass
-            || operation.retry.deadline().is_some_and(|it| it <= Instant::now())
-        {
-            return Err(error);
-        }
-        // Boxed, so that the many uploads that never fail do not carry room for it.
-        let ready = Box::pin(timeout(POLL_PERIOD, self.reader.ready())).await.ok().transpose();
-        self.rests = ready.map_err(|error| operation.give_up(error.into()))?.is_none();
-        operation.retry.progress();
-        Ok(())
     }
 
     fn should_resume(&self) -> bool {
@@ -354,24 +320,49 @@ impl<S: Source> Body<S> {
         salt: Option<u64>,
         is_small: &mut bool,
     ) -> Result<(Exchange, Option<Vec<Block>>)> {
-        let since = Instant::now();
         let mut start = match salt {
             Some(salt) => self.start(salt).await,
             None => Ok(Start::Long(Vec::new())),
         };
-        operation.retry.excuse(since);
-        let since = Instant::now();
-        let whole = {
+        // Only an open stream keeps a key that has been dated (O-18), or shows a live upload to its followers.
+        let mut may_step_aside = start.is_ok()
+            && self.reader.is_untouched_pipe()
+            && operation.key().is_none()
+            && self.live == 0;
+        let pool = operation.client.pool().clone();
+        let mut has_stepped_aside = false;
+        let whole = 'queue: loop {
+            if has_stepped_aside {
+                let ready = operation.wait_without_timeout("the source", self.reader.ready()).await;
+                start = ready.map_err(Stop::from).and(start);
+            }
             // A retry may hold its body back (O-78), but is no larger for that.
             let opening = Opening { is_small: *is_small, ..Opening::default() };
             let mut opened = pin!(operation.open(&request, opening));
+            // Its bytes may be to come from a download that is behind it in the queue (P5.j).
+            if mem::take(&mut may_step_aside) {
+                let ready = tokio::select! {
+                    biased;
+                    exchange = &mut opened => return Ok((exchange?, Some(Vec::new()))),
+                    ready = self.reader.ready() => ready,
+                    // Lazily boxed, since most uploads get a slot at once.
+                    () = async { Box::pin(pool.until_crowded()).await } => {
+                        has_stepped_aside = true;
+                        continue;
+                    }
+                };
+                start = ready.map_err(Stop::from).and(start);
+            }
             // A body that ends while it waits for a slot may take a reserved one after all (P5.m).
             // If its first stream is opened at that moment, it gets no end mark, and has no effect.
             loop {
                 start = match start {
-                    Ok(Start::Whole(body, end)) => break Ok((body, Some(end))),
-                    Err(stop) => break Err(stop.into_fault()),
-                    Ok(Start::Long(blocks)) => return Ok((opened.await?, Some(blocks))),
+                    Ok(Start::Whole(body, end)) => break 'queue Ok((body, Some(end))),
+                    Err(stop) => break 'queue Err(stop.into_fault()),
+                    Ok(Start::Long(blocks)) => match self.reader.beside(&mut opened).await {
+                        Ok(exchange) => return Ok((exchange?, Some(blocks))),
+                        Err(error) => break 'queue Err(error.into()),
+                    },
                     Ok(Start::Unsure(blocks)) => tokio::select! {
                         biased;
                         exchange = &mut opened => return Ok((exchange?, Some(blocks))),
@@ -381,8 +372,10 @@ impl<S: Source> Body<S> {
             }
         };
         let (body, end) = whole.map_err(|fault| operation.give_up(fault))?;
-        operation.retry.excuse(since);
-        *is_small = true;
+        // Its source has only just ended, if this is the first attempt to have all of it.
+        if !mem::replace(is_small, true) {
+            operation.retry.progress();
+        }
         let opening = Opening { body, end, is_small: true, ..Opening::default() };
         Ok((operation.open(&request, opening).await?, None))
     }

@@ -1,8 +1,11 @@
 //! Cuts a source into pages, and holds it to its declared size.
 
+use std::pin::pin;
+
 use keelhaul_model::{BLOCK_SIZE, ErrorKind};
 use keelhaul_mux::{Lease, Page};
 
+use crate::clock::Clock;
 use crate::{Error, Pages, Result, Source, Tag};
 
 pub(super) struct Reader<S> {
@@ -14,11 +17,20 @@ pub(super) struct Reader<S> {
     partial: Vec<u8>,
     has_ended: bool,
     is_confirmed: bool,
+    /// The clock of an upload that [rests](Self::rest).
+    resting: Option<Clock>,
 }
 
 impl<S: Source> Reader<S> {
     pub(super) fn new(source: S) -> Self {
-        Self { source, offset: 0, partial: Vec::new(), has_ended: false, is_confirmed: false }
+        Self {
+            source,
+            offset: 0,
+            partial: Vec::new(),
+            has_ended: false,
+            is_confirmed: false,
+            resting: None,
+        }
     }
 
     pub(super) fn size(&self) -> Option<u64> {
@@ -27,6 +39,11 @@ impl<S: Source> Reader<S> {
 
     pub(super) fn tag(&self) -> Option<Tag> {
         self.source.tag()
+    }
+
+    /// Whether it has given nothing yet, and may be waiting for some other transfer.
+    pub(super) fn is_untouched_pipe(&self) -> bool {
+        self.offset == 0 && !self.has_ended && !self.source.is_replayable()
     }
 
     /// What has been read of the next block.
@@ -41,12 +58,42 @@ impl<S: Source> Reader<S> {
         self.has_ended = false;
     }
 
+    /// The upload has lost its stream while the source had nothing for it. It goes on trying to resume, but its
+    /// `clock` stands until the source wakes (O-29). One that can be read again has its earlier bytes to give.
+    pub(super) fn rest(&mut self, clock: &Clock) {
+        if !self.source.is_replayable() {
+            clock.got_further();
+            self.resting = Some(clock.clone());
+        }
+    }
+
+    /// Runs a wait for the gateway, and listens to the source meanwhile if the upload rests. Fails if that does.
+    pub(super) async fn beside<T>(&mut self, wait: impl Future<Output = T>) -> Result<T> {
+        let mut wait = pin!(wait);
+        if let Some(clock) = self.resting.clone() {
+            let _stop = clock.stop();
+            // The wait goes first, since it may have an attempt to account for.
+            tokio::select! {
+                biased;
+                output = &mut wait => return Ok(output),
+                // Boxed, so that the many uploads that never rest do not carry room for it.
+                ready = Box::pin(self.ready()) => { ready?; }
+            }
+        }
+        Ok(wait.await)
+    }
+
     /// Waits until there are bytes to read, and says how many. 0 is the end. Cancel-safe.
     pub(super) async fn ready(&mut self) -> Result<u64> {
         if self.has_ended {
             return Ok(0);
         }
-        let ready = self.source.ready(self.offset).await.map_err(Error::source_failed)?;
+        let ready = {
+            let _stop = self.resting.as_ref().map(Clock::stop);
+            self.source.ready(self.offset).await
+        };
+        self.resting.take().inspect(Clock::got_further);
+        let ready = ready.map_err(Error::source_failed)?;
         let (size, has_ended) = (self.offset.saturating_add(ready), ready == 0);
         let problem = match self.source.size() {
             Some(declared) if size > declared => format!("it is longer than {declared} bytes"),

@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use super::backlog::Backlog;
 use super::burst::Burst;
-use super::outflow::Outflow;
+use super::reader::Reader;
 use super::stuck::unless_stuck;
 use super::{Body, Checkpoint, Stop};
 use crate::error::Fault;
@@ -85,8 +85,8 @@ impl<'a, S: Source> Sender<'a, S> {
         if let Some(blocks) = first_blocks {
             self.burst.add(blocks);
             self.send_body().await?;
-            let (mut outflow, listener) = self.outflow();
-            outflow.wait("credit", listener.unless_stuck(listener.stream.flushed())).await?;
+            let (operation, listener, _) = self.parts();
+            operation.wait("credit", listener.unless_stuck(listener.stream.flushed())).await?;
             self.exchange.end(self.body.trailer()?);
         }
         let written = ObjectInfo::decode(self.answer().await?)?;
@@ -98,17 +98,11 @@ impl<'a, S: Source> Sender<'a, S> {
 
     async fn answer(&mut self) -> Result<Bytes, Fault> {
         if self.exchange.entrant.is_none() {
-            let (mut outflow, listener) = self.outflow();
-            return outflow
-                .wait("the commit", listener.unless_stuck(listener.stream.answer()))
-                .await;
+            let (operation, listener, _) = self.parts();
+            let answer = listener.unless_stuck(listener.stream.answer());
+            return operation.wait("the commit", answer).await;
         }
-        let (Operation { client, retry, .. }, Body { sums, gone, .. }) =
-            (&mut *self.operation, &mut *self.body);
-        let place = self.exchange.stream.place();
-        let mut outflow = Outflow { retry, place, queued_to: sums.sent.size, gone };
-        let answer =
-            outflow.wait("the commit", self.exchange.race(client.pool(), Goal::Answer)).await?;
+        let answer = self.operation.race("the commit", self.exchange, Goal::Answer).await?;
         Ok(answer.unwrap_or_default())
     }
 
@@ -116,7 +110,7 @@ impl<'a, S: Source> Sender<'a, S> {
     async fn resume(&mut self) -> Result<(), Stop> {
         let upload = (&self.operation.client, self.resumption);
         let head = unless_stuck(upload, self.exchange, self.exchange.stream.head());
-        let head = self.operation.wait("the checkpoint", head).await?;
+        let head = self.body.reader.beside(self.operation.wait("the checkpoint", head)).await??;
         let start = PutStart::decode(head.ok_or(EARLY_ANSWER)?)?;
         let Progress { size, checksum, .. } = start.saved.unwrap_or_default();
         let (saved, furthest) = (BodySum { size, checksum }, self.body.sums.furthest);
@@ -163,28 +157,30 @@ impl<'a, S: Source> Sender<'a, S> {
     }
 
     async fn read(&mut self, ready: u64, lease: Option<Lease>) -> Result<Vec<Block>, Stop> {
-        let since = Instant::now();
         let Self { operation, exchange, resumption, .. } = self;
+        let (furthest, mut stand_in) = (self.body.sums.furthest.size, None);
         let blocks = tokio::select! {
             biased;
-            blocks = self.body.read(ready, lease) => blocks,
+            blocks = self.body.read(ready, lease) => blocks?,
             // Lazily boxed, since most reads are over before their stream is.
             never = async {
                 exchange.stream.closed().await;
-                Box::pin(keep_key(operation, *resumption)).await
+                Box::pin(keep_key(operation, *resumption, &mut stand_in)).await
             } => match never {},
         };
-        self.operation.retry.excuse(since);
-        blocks
+        stand_in.inspect(|it| it.stream.cancel_to_repeat());
+        // Only room on the stream lets it read on.
+        if self.body.sums.furthest.size > furthest {
+            self.operation.retry.progress();
+        }
+        Ok(blocks)
     }
 
-    /// The means to wait for the gateway while blocks are leaving.
-    fn outflow(&mut self) -> (Outflow<'_>, Listener<'_>) {
-        let Body { sums, backlog, checkpoint, gone, .. } = &mut *self.body;
-        let Operation { client, retry, .. } = &mut *self.operation;
-        let queued_to = if self.burst.is_empty() { sums.sent.size } else { self.burst.sent() };
-        let outflow = Outflow { retry, place: self.exchange.stream.place(), queued_to, gone };
-        (outflow, Listener::new((client, self.resumption), self.exchange, backlog, checkpoint))
+    /// The means to wait for the gateway.
+    fn parts(&mut self) -> (&Operation, Listener<'_>, &mut Reader<S>) {
+        let Body { reader, backlog, checkpoint, .. } = &mut *self.body;
+        let upload = (&self.operation.client, self.resumption);
+        (self.operation, Listener::new(upload, self.exchange, backlog, checkpoint), reader)
     }
 
     fn note_wait(&mut self, waited: Duration) {
@@ -251,11 +247,12 @@ impl<'a, S: Source> Sender<'a, S> {
         let ready = self.wait_for_source().await;
         // An attempt that has caught up with its source, and then lasted a while, has got as far as
         // it could. So the connections that are lost during a long stall do not add up.
-        let has_caught_up = self.body.sums.sent == self.body.sums.furthest;
-        self.body.rests = ready.is_err() && has_caught_up;
-        match self.body.rests && since.elapsed() >= ANSWER_TIME {
-            true => self.operation.retry.progress(),
-            false => self.operation.retry.excuse(since),
+        let is_interrupted = ready.as_ref().is_err_and(|it| !matches!(it, Fault::Fatal(_)));
+        if is_interrupted && self.body.sums.sent == self.body.sums.furthest {
+            self.body.reader.rest(self.operation.clock());
+            if since.elapsed() >= ANSWER_TIME {
+                self.operation.retry.progress();
+            }
         }
         ready
     }
@@ -297,9 +294,9 @@ impl<'a, S: Source> Sender<'a, S> {
 
     /// Waits until more blocks could leave soon, and says how many to read.
     async fn room(&mut self) -> Result<u32, Fault> {
-        let (mut outflow, mut listener) = self.outflow();
+        let (operation, mut listener, reader) = self.parts();
         let room = listener.unless_stuck(listener.stream.ready(BLOCKS_AHEAD));
-        Ok(outflow.wait("credit", listener.during(room)).await?.min(BATCH_BLOCKS))
+        Ok(reader.beside(operation.wait("credit", listener.during(room))).await??.min(BATCH_BLOCKS))
     }
 
     /// Waits until some of the `ready` bytes can be read, into `max_blocks` blocks at most.
@@ -315,20 +312,22 @@ impl<'a, S: Source> Sender<'a, S> {
             }
             let (account, sent) = (self.body.account().clone(), self.burst.sent());
             let pages = self.body.reader.pages_needed(ready, max_blocks);
-            let (mut outflow, mut listener) = self.outflow();
+            let (operation, mut listener, _) = self.parts();
             let Some(held) = listener.backlog.as_mut().filter(|backlog| !backlog.is_empty()) else {
                 let lease = async { Ok::<_, Fault>(Some(account.lease(pages).await)) };
-                return outflow.wait("memory", listener.during(lease)).await;
+                // Its holders may be on any connection.
+                let moved_at = || operation.client.pool().moved_at();
+                return operation.wait_behind("memory", listener.during(lease), moved_at).await;
             };
             // Waiting for memory while holding the backlog could deadlock. A checkpoint needs
             // no memory of ours, so waiting for one cannot.
             ask(listener.stream, held.ran_short(sent));
             let before = held.bytes();
             listener.on_note(
-                outflow.wait("a checkpoint", listener.unless_stuck(listener.stream.note())).await,
+                operation.wait("a checkpoint", listener.unless_stuck(listener.stream.note())).await,
             )?;
             if listener.backlog.as_ref().is_some_and(|backlog| backlog.bytes() < before) {
-                outflow.retry.progress();
+                self.operation.retry.progress();
             }
         }
     }
@@ -339,11 +338,16 @@ pub(super) type Resumption<'a> = &'a (dyn Fn(Option<IdempotencyKey>) -> request:
 
 /// Keeps a stream open for an upload that has lost its own in the middle of a read, which cannot be
 /// cancelled. Without one its key would expire (O-18), and its checkpoint too (O-29).
-async fn keep_key(upload: &Operation, resumption: Resumption<'_>) -> Infallible {
+async fn keep_key(
+    upload: &Operation,
+    resumption: Resumption<'_>,
+    stand_in: &mut Option<Box<Exchange>>,
+) -> Infallible {
     loop {
         sleep(at_least(SETTLE_TIME)).await;
         if let Ok(exchange) = upload.stand_in().open(resumption, Opening::default()).await {
-            exchange.stream.closed().await;
+            stand_in.insert(Box::new(exchange)).stream.closed().await;
+            *stand_in = None;
         }
     }
 }

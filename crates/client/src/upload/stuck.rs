@@ -52,10 +52,10 @@ async fn until_stuck(client: &Client, upload: Resumption<'_>, exchange: &Exchang
             continue;
         }
         let waiter = Waiter { pool, step: Step::Transfer, since, gateways };
-        if !link.holds_calls() {
+        if !link.holds_calls(link.is_busy(DOUBT_AFTER)) {
             pool.doubt(&link, subject);
         } else if !exchange.waits_its_turn(pool)
-            && waiter.if_late(|other| (!other.holds_calls()).then_some(())).is_some()
+            && waiter.if_late(|other| (!other.holds_calls(false)).then_some(())).is_some()
         {
             return;
         }

@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use keelhaul_wire::longest_turn;
+use keelhaul_wire::{BLOCK_SIZE, longest_turn};
 use tokio::time::Instant;
 
 /// Blocks count as moving for this long after the last, plus the connection's slack. Longer allows
 /// for slower links, and excuses a connection for longer after its work has ended.
 const PERIOD: Duration = Duration::from_secs(1);
-
-/// Blocks must have kept arriving for this long to count as a queue. It is two of a client's pings.
-const SHORTEST_QUEUE: Duration = Duration::from_millis(500);
 
 /// The longest wait for a turn that a peer is believed in (T-71).
 const LONGEST_TURN_WAIT: Duration = Duration::from_secs(2);
@@ -19,8 +16,10 @@ const LONGEST_TURN_WAIT: Duration = Duration::from_secs(2);
 pub(super) struct Flow {
     pub(super) sent_at: Option<Instant>,
     pub(super) received_at: Option<Instant>,
-    /// When the peer was last seen to have no block to send.
-    idle_at: Instant,
+    /// When the last whole block's worth of bytes had crossed, in either direction, and how many have since. Nothing
+    /// waits long behind less.
+    pub(super) moved_at: Option<Instant>,
+    since_moved: usize,
     /// How many blocks have arrived. It wraps.
     pub(super) received: u32,
     /// In either direction: in the period that began at `period_at`, and in the one before.
@@ -36,7 +35,8 @@ impl Flow {
         Self {
             sent_at,
             received_at,
-            idle_at: now,
+            moved_at: None,
+            since_moved: 0,
             received,
             bytes,
             period_at: now,
@@ -66,24 +66,16 @@ impl Flow {
         (!wait.is_zero() && Self::is_recent(at, LONGEST_TURN_WAIT, now)).then_some(wait)
     }
 
-    /// A pong comes behind the blocks that were on their way. If there were none, nothing was queued.
-    pub(super) fn on_pong(&mut self, pinged_at: Instant, now: Instant) {
-        if self.received_at < Some(pinged_at) {
-            self.idle_at = now;
-        }
-    }
-
-    /// Whether a block that arrived `at` that time was part of a queue.
-    pub(super) fn was_queued(&self, at: Instant) -> bool {
-        at >= self.idle_at + SHORTEST_QUEUE
-    }
-
     fn count(&mut self, bytes: usize, now: Instant) {
         if now >= self.period_at + PERIOD {
             let last = if now < self.period_at + 2 * PERIOD { self.bytes[0] } else { 0 };
             (self.bytes, self.period_at) = ([0, last], now);
         }
         self.bytes[0] += bytes as u64;
+        self.since_moved += bytes;
+        if self.since_moved >= BLOCK_SIZE {
+            (self.moved_at, self.since_moved) = (Some(now), 0);
+        }
     }
 
     /// The bytes of its last second or two, unless no block has crossed lately.

@@ -125,9 +125,6 @@ impl State {
                 client.signals.reserved_slots.add_permits(added as usize);
             }
             (Event::Pong { kept }, wire) => {
-                if !wire.is_pinging() {
-                    self.flow.on_pong(self.liveness.pinged_at, now);
-                }
                 self.liveness.answered(now, wire.is_pinging());
                 self.supply.round_trip = self.liveness.round_trip.unwrap_or_default();
                 for id in kept {

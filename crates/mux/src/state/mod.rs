@@ -250,6 +250,10 @@ impl State {
         self.flow.recent_bytes(self.liveness.slack(), now).filter(|_| self.liveness.is_talking(now))
     }
 
+    pub(crate) fn moved_at(&self) -> Option<Instant> {
+        self.flow.moved_at
+    }
+
     pub(crate) fn turn_wait(&self) -> Option<Duration> {
         self.flow.turn_wait(Instant::now())
     }

@@ -252,12 +252,12 @@ impl StreamState<'_> {
         self.wire.queued(self.id)
     }
 
-    /// When the connection last moved a block, if this stream's next one is only waiting its turn.
-    pub(crate) fn queue_moved_at(&self) -> Option<Instant> {
-        self.turn_came_nearer_at().filter(|&at| self.queued() > 0 || self.flow.was_queued(at))
+    /// When the connection last moved a block, if this stream's body is under way.
+    pub(crate) fn connection_moved_at(&self) -> Option<Instant> {
+        self.flow.moved_at.filter(|_| self.entry.has_begun || self.queued() > 0)
     }
 
-    /// The same, even in a queue that has only just formed.
+    /// When the connection last moved a block, if this stream's next one is only waiting its turn.
     pub(crate) fn turn_came_nearer_at(&self) -> Option<Instant> {
         if self.queued() > 0 {
             return self.flow.sent_at.filter(|_| self.wire.credit(self.id) > 0);

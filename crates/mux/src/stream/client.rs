@@ -80,12 +80,12 @@ impl ClientStream {
 pub struct Place(Weak<Shared>, StreamId);
 
 impl Place {
-    /// When that queue last moved, if the stream's body is only waiting its turn in it (T-41).
+    /// When a block last crossed the connection, if the stream has had its head, or has had blocks to send (T-41).
     pub fn moved_at(&self) -> Option<Instant> {
-        self.0.upgrade()?.with(|state| state.stream(self.1)?.queue_moved_at())
+        self.0.upgrade()?.with(|state| state.stream(self.1)?.connection_moved_at())
     }
 
-    /// The same, even in a queue that has only just formed.
+    /// When the queue last moved, if the stream's body is only waiting its turn in it.
     pub fn advanced_at(&self) -> Option<Instant> {
         self.0.upgrade()?.with(|state| state.stream(self.1)?.turn_came_nearer_at())
     }
@@ -94,18 +94,6 @@ impl Place {
     pub fn is_within_turn(&self) -> bool {
         let ask = |state: &mut State| state.stream(self.1).is_some_and(|it| it.is_within_turn());
         self.0.upgrade().is_some_and(|shared| shared.with(ask))
-    }
-
-    /// Whether the server says that it holds bulk back, on this connection or beyond it (T-72).
-    pub fn is_network_full(&self) -> bool {
-        self.0.upgrade().is_some_and(|shared| shared.with(|state| state.turn_wait().is_some()))
-    }
-
-    /// How many of the stream's blocks have yet to leave.
-    pub fn queued(&self) -> u32 {
-        let queued =
-            |shared: Arc<Shared>| shared.with(|state| Some(state.stream(self.1)?.queued()));
-        self.0.upgrade().and_then(queued).unwrap_or(0)
     }
 }
 

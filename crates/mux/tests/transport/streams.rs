@@ -33,6 +33,28 @@ async fn a_request_carries_messages_and_blocks_both_ways() {
     assert_eq!(client.answer().await.unwrap(), "done");
 }
 
+/// A pong passes the blocks that a pacer holds (T-71), and so does not show that no stream is waiting.
+#[tokio::test]
+async fn t_41_a_stream_that_has_begun_hears_of_every_block_of_its_connection() {
+    let (peer, connection, _budget) = pair().await;
+    let get = || connection.open(Open { credit: Credit::Window, ..Open::new("get") });
+    let (moving, (_, server)) = (get().await.unwrap(), peer.accept().await);
+    let (waiting, (_, waited_for)) = (get().await.unwrap(), peer.accept().await);
+    let moves_with = async |bytes| {
+        let before = tokio::time::Instant::now();
+        connection.ping();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        server.send(block(&peer.budget, &pattern(bytes)).await).unwrap();
+        moving.recv().await.unwrap();
+        waiting.place().moved_at() > Some(before)
+    };
+    assert!(!moves_with(16 << 10).await, "a head waits behind no blocks");
+    waited_for.send_head("head".into());
+    waiting.head().await.unwrap();
+    assert!(moves_with(16 << 10).await);
+    assert!(!moves_with(100).await, "nothing waits behind so little");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_stream_is_an_ordinary_reader_and_writer_under_any_budget() {
     let sent = pattern(20_000_003);

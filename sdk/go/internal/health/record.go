@@ -29,10 +29,20 @@ const (
 	Failed // it was outrun, and could not serve though its link is well
 )
 
+// Loss is what became of an attempt that has lost a race by far. Worse is more.
+type Loss int
+
+const (
+	Late       Loss = iota
+	Unanswered      // it has been given up, or has had long enough
+	Unserved        // it is a trial, and the gateway could not serve it though its link is well
+)
+
 // Record is what races and trials have shown of one connection's gateway. It is not safe for concurrent use.
 type Record struct {
 	outrunAt     time.Time
 	unansweredAt time.Time
+	unservedAt   time.Time
 	losingSince  time.Time // zero unless it has lost its latest trial
 	earned       Status    // by that run of losses
 	isOnTrial    bool
@@ -51,16 +61,24 @@ func (r *Record) Status(now time.Time) Status {
 	return Good
 }
 
-// WasOutrun notes that an attempt at the gateway has lost a race by far. It is unanswered if it has been given
-// up, or has had long enough.
-func (r *Record) WasOutrun(isUnanswered bool, now time.Time) {
-	if r.outrunAt = now; isUnanswered {
+// WasOutrun notes that an attempt at the gateway has lost a race by far.
+func (r *Record) WasOutrun(loss Loss, now time.Time) {
+	if r.outrunAt = now; loss >= Unanswered {
 		r.unansweredAt = now
+	}
+	if loss == Unserved {
+		r.unservedAt = now
 	}
 }
 
-// HoldsCalls reports whether the gateway has lately left a call unanswered that another has answered.
-func (r *Record) HoldsCalls(now time.Time) bool { return now.Sub(r.unansweredAt) < settleTime }
+// HoldsCalls reports whether the gateway has lately left a call unanswered that another has answered. One that
+// isBusy does that now and then, so it must have failed a trial.
+func (r *Record) HoldsCalls(isBusy bool, now time.Time) bool {
+	if isBusy {
+		return now.Sub(r.unservedAt) < settleTime
+	}
+	return now.Sub(r.unansweredAt) < settleTime
+}
 
 // BeginTrial reports whether a trial may begin now. If so, EndTrial must follow.
 func (r *Record) BeginTrial(now time.Time) bool {

@@ -26,7 +26,7 @@ const (
 	Read
 	Write
 	Page     // a read whose answer is a document
-	Transfer // a transfer's next block, or a large upload's commit
+	Transfer // a large download's head, a transfer's next block, or a large upload's commit
 	Trial    // a gateway's trial, which waits for no disk
 )
 
@@ -53,10 +53,11 @@ func (u usual) delay() time.Duration { return max(2*u.mean+6*u.deviation, LeastD
 func (h *Hedges) Record(step Step, took time.Duration) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	u := &h.usual[step]
-	took = min(took, 2*u.delay())
-	u.deviation += ((took - u.mean).Abs() - u.deviation) / samples
-	u.mean += (took - u.mean) / samples
+	if u := &h.usual[step]; step != Transfer {
+		took = min(took, 2*u.delay())
+		u.deviation += ((took - u.mean).Abs() - u.deviation) / samples
+		u.mean += (took - u.mean) / samples
+	}
 	h.spent = max(h.spent-1, 0)
 }
 

@@ -1,51 +1,95 @@
 package mux
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
-// Clock is an operation's timeout, over all its attempts. It runs from when the operation last got
-// further than ever before, and follows crates/client/src/retry.rs. It is not safe for concurrent use.
+// A wait is made of naps of at most longestNap. One that ends so much too late has met a pause of the process, and
+// costs nothing.
+const longestNap = time.Second
+
+// Clock is an operation's timeout, over all its attempts (O-82). The operation has time left, and spends it only
+// in Nap. It follows crates/client/src/clock.rs, and the cases of docs/spec/vectors/clock.json. It is not safe for
+// concurrent use.
 type Clock struct {
-	Timeout time.Duration
-	// WaitsUntil is how long the gateway may rightly be silent, since it is waiting for a write.
-	WaitsUntil time.Time
-	// Pulse, unless it is nil, excuses the time in which the process did not run.
-	Pulse *Pulse
+	timeout  time.Duration
+	startsAt time.Time    // until then the operation has asked to wait for a write (O-101)
+	rests    *atomic.Bool // while it is set, the operation is waiting for its application as well
 
-	progressAt time.Time
-	// moving is how long the present attempt has moved without getting further: on what an earlier
-	// one had sent, or behind other streams. It counts against the timeout only if this one fails too.
-	moving time.Duration
+	spent    time.Duration // by earlier attempts, since the operation last got further
+	still    time.Duration // by this attempt, since its connection last moved
+	refilled time.Duration // by this attempt before that; it has been given back
 }
 
-// NewClock returns a clock that has just started.
-func NewClock(timeout time.Duration) *Clock { return &Clock{Timeout: timeout, progressAt: time.Now()} }
+// NewClock returns a clock that has its whole timeout left.
+func NewClock(timeout time.Duration) *Clock { return NewClockAfter(timeout, 0) }
 
-// Limit is when the operation gives up, unless it makes progress first.
-func (c *Clock) Limit() time.Time {
-	since := later(c.progressAt, c.WaitsUntil)
-	limit := since.Add(c.moving).Add(c.Timeout)
-	if c.Pulse != nil && time.Since(since) >= shortestPause {
-		return limit.Add(c.Pulse.pausedSince(since))
+// NewClockAfter returns a clock that starts only after a wait for a write.
+func NewClockAfter(timeout, wait time.Duration) *Clock {
+	const forever = 30 * 365 * 24 * time.Hour
+	c := &Clock{timeout: min(timeout, forever)}
+	if wait > 0 {
+		c.startsAt = time.Now().Add(wait)
 	}
-	return limit
+	return c
 }
 
-// Restart gives the operation its whole timeout again.
-func (c *Clock) Restart() { c.progressAt, c.moving = time.Now(), 0 }
+// StopWhile makes naps cost nothing whenever rests is set. Any goroutine may change that.
+func (c *Clock) StopWhile(rests *atomic.Bool) { c.rests = rests }
 
-// Excuse leaves out the time since start, which was not spent on the gateway.
-func (c *Clock) Excuse(start time.Time) {
-	c.progressAt = c.progressAt.Add(time.Since(later(start, c.progressAt)))
+func (c *Clock) isStopped() bool { return c.rests != nil && c.rests.Load() }
+
+// WaitLeft is what remains of the wait for a write.
+func (c *Clock) WaitLeft() time.Duration {
+	if c.startsAt.IsZero() {
+		return 0
+	}
+	return max(time.Until(c.startsAt), 0)
 }
 
-// Allow gives the present attempt, but no later one, so much more time.
-func (c *Clock) Allow(more time.Duration) { c.moving += more }
+// Left is how long the operation will still wait, if nothing moves.
+func (c *Clock) Left() time.Duration { return max(c.timeout-c.spent-c.still, 0) + c.WaitLeft() }
 
-// Forgive leaves out for good the time for which the present attempt has moved.
-func (c *Clock) Forgive() { c.progressAt, c.moving = c.progressAt.Add(c.moving), 0 }
+// Allows reports whether a pause of that length would leave some time.
+func (c *Clock) Allows(pause time.Duration) bool { return c.isStopped() || pause < c.Left() }
 
-// EndAttempt counts the time for which the present attempt has moved in vain.
-func (c *Clock) EndAttempt() { c.moving = 0 }
+// Nap spends the time that sleep takes, which must not be meant to exceed longest. movedAt, unless it is nil,
+// tells when a block last crossed the connection on which the operation takes turns.
+func (c *Clock) Nap(sleep func(longest time.Duration), movedAt func() time.Time) {
+	if wait := c.WaitLeft(); wait > 0 {
+		sleep(wait)
+		return
+	} else if c.isStopped() {
+		sleep(longestNap)
+		return
+	}
+	began, length := time.Now(), min(c.Left(), longestNap)
+	sleep(length)
+	var cost time.Duration
+	if took := time.Since(began); took < length+longestNap {
+		cost = min(took, length)
+	}
+	if c.still += cost; movedAt == nil {
+		return
+	}
+	if at := movedAt(); !at.Before(began) {
+		still := max(cost-at.Sub(began), 0)
+		c.still, c.refilled = still, c.refilled+c.still-still
+	}
+}
+
+// GotFurther gives the operation its whole timeout again, since it has got further than ever before.
+func (c *Clock) GotFurther() { c.spent, c.still, c.refilled, c.startsAt = 0, 0, 0, time.Time{} }
+
+// EndAttempt is for the end of an attempt, or of a wait for a slot. One that the gateway has refused was not waiting
+// its turn, and pays for all of its time.
+func (c *Clock) EndAttempt(wasRefused bool) {
+	if c.spent += c.still; wasRefused {
+		c.spent += c.refilled
+	}
+	c.still, c.refilled = 0, 0
+}
 
 func later(a, b time.Time) time.Time {
 	if a.After(b) {

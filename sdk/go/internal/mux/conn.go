@@ -148,7 +148,7 @@ type State struct {
 	CutOff  bool // the gateway says that it cannot reach the cluster
 	Streams int
 	Waiting int       // those of them that have no slot
-	MovedAt time.Time // when a block last crossed
+	MovedAt time.Time // when a block's worth of bytes last crossed
 	// Full means that the gateway has left a request for slots unanswered for longer than a tick.
 	Full bool
 	// HasReserved means that a small stream could be opened even so.
@@ -177,7 +177,7 @@ func (c *Conn) State() State {
 		CutOff:        c.cutOff,
 		Streams:       c.load(),
 		Waiting:       len(c.unopened),
-		MovedAt:       later(c.flow.sentAt, c.flow.receivedAt),
+		MovedAt:       c.flow.movedAt,
 		Full:          !c.askedAt.IsZero() && time.Since(c.askedAt) > tick,
 		HasReserved:   c.reserved.hasSpare(),
 		HasSlot:       len(c.unopened) < int(c.slots.limit-c.slots.used),

@@ -3,13 +3,14 @@ package mux
 import (
 	"encoding/binary"
 	"time"
+
+	"github.com/keelhaul/keelhaul/sdk/go/internal/frame"
 )
 
 // These numbers are those of crates/mux/src/state/{flow,liveness}.rs and crates/wire/src/schedule.rs,
 // which say what each trades.
 const (
 	flowPeriod      = time.Second
-	shortestQueue   = 500 * time.Millisecond
 	talksWithin     = 150 * time.Millisecond
 	slackRoundTrips = 4
 	longestSample   = 2 * time.Second
@@ -21,7 +22,8 @@ const (
 // flow tells whether a connection's blocks are moving, so that waiting behind them is not taken for a fault.
 type flow struct {
 	heardAt, sentAt, receivedAt time.Time
-	idleAt                      time.Time     // when the gateway was last seen to have no block to send
+	movedAt                     time.Time     // when the last whole block's worth of bytes had crossed, either way
+	sinceMoved                  int           // bytes
 	received                    uint64        // blocks
 	bytes, earlierBytes         int           // either way: since periodAt, and in the period before
 	usualRoundTrip              time.Duration // with the queues that the pings met
@@ -55,6 +57,9 @@ func (f *flow) count(bytes int, now time.Time) {
 		f.bytes, f.earlierBytes, f.periodAt = 0, f.bytes, now
 	}
 	f.bytes += bytes
+	if f.sinceMoved += bytes; f.sinceMoved >= frame.BlockSize {
+		f.movedAt, f.sinceMoved = now, 0
+	}
 }
 
 func (f *flow) timed(roundTrip time.Duration) {
@@ -88,10 +93,27 @@ func (s *Stream) lastMoved() time.Time {
 	switch f := &s.conn.flow; {
 	case s.canSend():
 		return later(s.movedAt, f.sentAt)
-	case s.hasBegun() && s.awaitsTurn() && f.receivedAt.Sub(f.idleAt) >= shortestQueue:
+	case s.hasBegun() && s.awaitsTurn():
 		return later(s.movedAt, f.receivedAt)
 	}
 	return s.movedAt
+}
+
+// refillsAt is when the stream last moved, or its connection did while its body was under way (O-82).
+func (s *Stream) refillsAt() time.Time {
+	if s.awaitsWriter {
+		return time.Now()
+	} else if s.hasBegun() || len(s.outbox) > 0 {
+		return later(s.movedAt, s.conn.flow.movedAt)
+	}
+	return s.movedAt
+}
+
+// RefillsAt is what a Clock is told of the stream's connection.
+func (s *Stream) RefillsAt() time.Time {
+	s.conn.mu.Lock()
+	defer s.conn.mu.Unlock()
+	return s.refillsAt()
 }
 
 // hasBegun reports whether a head or a block has crossed.

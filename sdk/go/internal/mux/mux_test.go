@@ -266,8 +266,8 @@ func TestO167AClientThatQuitsCancelsItsStreams(t *testing.T) {
 	})
 }
 
-func TestT72AnUploadWaitsLongerWhileItsGatewaysNetworkIsFull(t *testing.T) {
-	for wait, timeouts := range map[string]time.Duration{"": 1, "\x00\x00\x00\x01": 6} {
+func TestO82AnUploadEndsAtItsTimeoutWhateverItsGatewaySaysOfItsNetwork(t *testing.T) {
+	for _, wait := range []string{"", "\x00\x00\x00\x01"} {
 		withPeer(t, func(p peer) {
 			go io.Copy(io.Discard, p.Conn)
 			p.say(frame.Slots, 0, 1, 0, "")
@@ -281,9 +281,36 @@ func TestT72AnUploadWaitsLongerWhileItsGatewaysNetworkIsFull(t *testing.T) {
 				case <-time.After(time.Second):
 				}
 			}
-			if took := time.Since(began); took != timeouts*2*time.Second {
+			if took := time.Since(began); took != 2*time.Second {
 				t.Errorf("it waited %v beside %q", took, wait)
 			}
 		})
 	}
+}
+
+// Its blocks wait at the pacer, which pongs pass (T-71).
+func TestT41ADownloadWaitsWhileItsNeighboursBlocksComeSeldom(t *testing.T) {
+	withPeer(t, func(p peer) {
+		go func() {
+			for f, err := frame.Read(p.Conn, new(budget.Page)[:]); err == nil; f, err = frame.Read(p.Conn, new(budget.Page)[:]) {
+				if f.Type == frame.Ping {
+					go p.Write(frame.Frame{Type: frame.Pong, A: f.A}.Append(nil))
+				}
+			}
+		}()
+		p.say(frame.Slots, 0, 2, 0, "")
+		p.open(Opening{Window: 16})
+		s := p.client.Open(p.Context(), Opening{Window: 16, Clock: NewClock(3 * time.Second)})
+		synctest.Wait()
+		p.say(frame.Head, 2, 0, 0, "head")
+		go s.Recv()
+		for range 10 {
+			time.Sleep(2 * time.Second)
+			p.say(frame.Data, 1, 0, 0, string(make([]byte, frame.BlockSize)))
+		}
+		lastMoved := time.Now()
+		if <-s.Done(); time.Since(lastMoved) != 3*time.Second {
+			t.Errorf("it ended %v after the last block", time.Since(lastMoved))
+		}
+	})
 }

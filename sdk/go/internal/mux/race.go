@@ -27,7 +27,8 @@ type race struct {
 	isInterrupted bool
 }
 
-func (r *race) sleep(changed <-chan struct{}, limit time.Time) {
+func (r *race) sleep(changed <-chan struct{}, longest time.Duration) {
+	limit := time.Now().Add(longest)
 	if !r.until.IsZero() && r.until.Before(limit) {
 		limit = r.until
 	}
@@ -91,11 +92,7 @@ func (s *Stream) Failure(goal Goal) error {
 func (s *Stream) WaitsItsTurn(within time.Duration) bool {
 	s.conn.mu.Lock()
 	defer s.conn.mu.Unlock()
-	movedAt := s.lastMoved()
-	if s.hasBegun() && s.awaitsTurn() { // even in a queue that has only just formed
-		movedAt = later(movedAt, s.conn.flow.receivedAt)
-	}
-	return time.Since(movedAt) < within+s.conn.flow.slack()
+	return time.Since(s.lastMoved()) < within+s.conn.flow.slack()
 }
 
 // IsWithinTurn reports whether the answer has begun, and its next block may only be behind those of others.

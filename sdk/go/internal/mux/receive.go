@@ -174,9 +174,6 @@ func (c *Conn) onPong(number uint64) error {
 	if !c.pingedAt.IsZero() {
 		c.roundTrip = time.Since(c.pingedAt)
 		c.flow.timed(c.roundTrip)
-		if c.flow.receivedAt.Before(c.pingedAt) { // a pong comes behind the blocks that were on their way
-			c.flow.idleAt = c.flow.heardAt
-		}
 		if c.pongedAt.IsZero() || c.roundTrip < c.bestRoundTrip {
 			c.bestRoundTrip = c.roundTrip
 		}

@@ -58,8 +58,10 @@ type Opening struct {
 	Bucket, Name string
 	// IsTrial means that even a retired connection takes it.
 	IsTrial bool
-	// Clock bounds the waits for the gateway, and is told for how long the stream moves meanwhile.
+	// Clock bounds the waits for the gateway.
 	Clock *Clock
+	// LastWord is how long an answer is still listened for once that has run out.
+	LastWord time.Duration
 	// OnLoss, unless it is nil, is called in a goroutine of its own if the gateway fails the stream, or is lost.
 	OnLoss func()
 }
@@ -74,6 +76,7 @@ type Stream struct {
 	changed chan struct{}
 	done    chan struct{}
 
+	lastWord     time.Duration
 	isUpload     bool
 	bucket, name string
 
@@ -85,8 +88,9 @@ type Stream struct {
 	ended         bool
 	err           error
 	dirty, queued bool      // it is in the writer's lists
-	movedAt       time.Time // when it last had a block or a new note, or was waiting its turn at its end
+	movedAt       time.Time // when it last had a block or a new note
 	waitingSince  time.Time // zero unless its holder is waiting for the gateway
+	awaitsWriter  bool      // the gateway may rightly be silent
 	race          race
 	servedAt      uint64 // how many blocks the connection had received when it last got one, or had no credit out
 
@@ -120,7 +124,7 @@ type Stream struct {
 func (c *Conn) Open(ctx context.Context, o Opening) *Stream {
 	s := &Stream{
 		conn: c, request: o.Request, clock: o.Clock, window: o.Window, firstWindow: o.Window, outbox: o.Body, trailer: o.Trailer,
-		onLoss: o.OnLoss, madeAt: time.Now(), small: o.Small, isUpload: o.IsUpload, bucket: o.Bucket, name: o.Name,
+		lastWord: o.LastWord, onLoss: o.OnLoss, madeAt: time.Now(), small: o.Small, isUpload: o.IsUpload, bucket: o.Bucket, name: o.Name,
 		changed: make(chan struct{}, 1), done: make(chan struct{}),
 	}
 	c.mu.Lock()
@@ -293,6 +297,19 @@ func (s *Stream) Buffered() bool {
 // Recv returns the next block, which is valid until the next call, or io.EOF after a whole body.
 func (s *Stream) Recv() (Block, error) { return s.RecvWithin(0) }
 
+// RecvFromWriter is Recv for a block that may not have been written yet, and so waits for any time. If the operation
+// isFailing, that time counts should the gateway refuse it again.
+func (s *Stream) RecvFromWriter(isFailing bool) (Block, error) {
+	defer func(clock *Clock) { s.clock, s.awaitsWriter = clock, false }(s.clock)
+	if s.awaitsWriter = true; !isFailing {
+		s.clock = unstarted
+	}
+	return s.Recv()
+}
+
+// unstarted is never spent, and so can be shared.
+var unstarted = NewClockAfter(time.Second, 100*365*24*time.Hour)
+
 // RecvWithin is Recv, but fails with ErrLate if it has waited for so long, unless that is 0.
 func (s *Stream) RecvWithin(patience time.Duration) (Block, error) {
 	s.conn.mu.Lock()
@@ -389,7 +406,6 @@ func (s *Stream) starving() bool { return s.wanted && s.held == 0 }
 
 func (s *Stream) waitForPage() {
 	s.conn.mu.Unlock()
-	defer s.clock.Excuse(time.Now())
 	got := s.conn.memory.Wait(s.done)
 	s.conn.mu.Lock()
 	if got && s.ended {
@@ -418,30 +434,25 @@ func (s *Stream) release(pages int) {
 	}
 }
 
-// mostReprieves is how often an upload's wait gets its timeout again while the gateway's network is full (T-72).
-const mostReprieves = 5
-
-// await waits, without the lock, until ready or the end of the stream. The time does not run out
-// while the stream moves, or waits its turn behind others that do.
+// await waits, without the lock, until ready or the end of the stream.
 func (s *Stream) await(ready func() bool) {
 	s.waitingSince = time.Now()
 	defer func() { s.waitingSince = time.Time{} }()
-	for since, reprieves := s.waitingSince, 0; !s.ended && !ready(); {
+	sleep := func(longest time.Duration) {
 		s.conn.mu.Unlock()
-		s.race.sleep(s.changed, s.clock.Limit())
+		s.race.sleep(s.changed, longest)
 		s.conn.mu.Lock()
-		if movedAt := s.lastMoved(); movedAt.After(since) {
-			s.clock.Allow(movedAt.Sub(since))
-			since = movedAt
+	}
+	for !s.ended && !ready() {
+		if s.clock.Nap(sleep, s.refillsAt); s.clock.Allows(0) || (ready() && !s.race.isInterrupted) {
+			continue
 		}
-		switch {
-		case time.Now().Before(s.clock.Limit()) || (ready() && !s.race.isInterrupted):
-		case s.id == 0:
+		for until := time.Now().Add(s.lastWord); !s.ended && time.Now().Before(until); {
+			sleep(time.Until(until))
+		}
+		if s.id == 0 {
 			s.cancel(ErrNoSlot, codeCancelled)
-		case s.isUpload && !s.small && s.conn.flow.turnWait() > 0 && reprieves < mostReprieves:
-			reprieves++
-			s.clock.Allow(s.clock.Timeout)
-		default:
+		} else {
 			s.cancel(ErrStalled, codeCancelled)
 		}
 	}
@@ -469,7 +480,6 @@ func (s *Stream) finish(err error) {
 		return
 	}
 	c := s.conn
-	s.movedAt = s.lastMoved()
 	s.ended, s.err, s.outbox = true, err, nil
 	if s.id == 0 {
 		c.unopened = slices.DeleteFunc(c.unopened, func(other *Stream) bool { return other == s })

@@ -4,8 +4,11 @@
 
 use std::fs::File;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
 use keelhaul_client::{Client, ErrorKind, Key, Pages, ReaderSource, Source};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::task::spawn_blocking;
@@ -32,16 +35,19 @@ pub(super) struct Pipe<'a> {
     bytes: ReaderSource<tokio::fs::File>,
     /// The same pipe, to wait for if another process has made it non-blocking.
     file: File,
-    writers: Writers,
+    writers: Arc<Writers>,
     spared: Option<&'a Spared<'a>>,
+    /// It may take a whole timeout, and so outlives a `ready` that is dropped.
+    objection: Option<Shared<BoxFuture<'a, Option<String>>>>,
 }
 
 impl<'a> Pipe<'a> {
     /// It does not empty the object `spared`. A writer that cannot even start is gone before we look.
     pub(super) fn new(file: File, spared: Option<&'a Spared<'a>>) -> io::Result<Self> {
-        let writers = Writers::of(&file).unwrap_or_default();
+        let writers = Writers::of(&file).unwrap_or_default().into();
         super::local::widen_pipe(&file);
-        Ok(Self { bytes: ReaderSource::new(file.try_clone()?.into(), None), file, writers, spared })
+        let bytes = ReaderSource::new(file.try_clone()?.into(), None);
+        Ok(Self { bytes, file, writers, spared, objection: None })
     }
 
     async fn read(&mut self, offset: u64) -> io::Result<u64> {
@@ -61,28 +67,25 @@ impl<'a> Pipe<'a> {
 
 /// Why a body of `size` bytes is not to be saved.
 async fn objection(
-    writers: &Writers,
+    writers: Arc<Writers>,
     spared: Option<&Spared<'_>>,
     size: u64,
-) -> io::Result<Option<String>> {
+) -> Option<String> {
     if let Some(status) = writers.failure().await {
-        return Ok(Some(format!(
+        return Some(format!(
             "a writer in the pipeline ended with {status}. To save its output all the same, write \
              `(WRITER || true) |`. If it only feeds a loop, give the loop's commands `</dev/null`"
-        )));
+        ));
     }
-    let Some(Spared { client, url, key, has_condition, is_hidden }) = spared.filter(|_| size == 0)
-    else {
-        return Ok(None);
-    };
+    let Spared { client, url, key, has_condition, is_hidden } = spared.filter(|_| size == 0)?;
     let doubt = match client.head(&url.bucket, &url.name, None).await {
-        Ok(object) if object.size == 0 => return Ok(None),
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+        Ok(object) if object.size == 0 => return None,
+        Err(error) if error.kind() == ErrorKind::NotFound => return None,
         Ok(_) => "the object has bytes".into(),
         // A put with a condition of ours would use up the key.
         Err(error) if error.kind() == ErrorKind::Forbidden && !has_condition && key.is_none() => {
             is_hidden.store(true, Relaxed);
-            return Ok(Some(emptiness("the token may not read the object")));
+            return Some(emptiness("the token may not read the object"));
         }
         Err(error) => format!("the object may have bytes ({error})"),
     };
@@ -90,9 +93,9 @@ async fn objection(
     if let Some(key) = key
         && matches!(client.recall(&url.bucket, &url.name, key).await, Ok(Some(_)))
     {
-        return Ok(None);
+        return None;
     }
-    Ok(Some(emptiness(&doubt)))
+    Some(emptiness(&doubt))
 }
 
 pub(super) fn emptiness(doubt: &str) -> String {
@@ -112,8 +115,9 @@ impl Source for Pipe<'_> {
 
     async fn ready(&mut self, offset: u64) -> io::Result<u64> {
         let ready = self.read(offset).await?;
+        let object = || objection(self.writers.clone(), self.spared, offset).boxed().shared();
         if ready == 0
-            && let Some(message) = objection(&self.writers, self.spared, offset).await?
+            && let Some(message) = self.objection.get_or_insert_with(object).clone().await
         {
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
