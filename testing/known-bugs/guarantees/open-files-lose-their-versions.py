@@ -1,9 +1,9 @@
-"""A client renews only so many versions in each `grace`. With 20 s, that is about 50 open files.
+"""A client renews only so many versions in each `grace`. With 20 s, that is a few hundred open files.
 
 By default it is about 4,000, or 200 in Go.
-Right: all 300 files give their old bytes after they are replaced. With --control there are 20.
+Right: all 1,500 files give their old bytes after they are replaced. With --control there are 20.
 """
-# Takes about 75 s.
+# Takes about 85 s.
 
 import contextlib
 import os
@@ -13,7 +13,7 @@ from scene import CONTROL, Cluster, library, main
 
 
 def scenario(work):
-    keelhaul, count = library(), 20 if CONTROL else 300
+    keelhaul, count = library(), 20 if CONTROL else 1500
     import fsspec
 
     cluster = Cluster(work, "--set=keeper.grace=20s")

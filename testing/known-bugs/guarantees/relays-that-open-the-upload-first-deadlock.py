@@ -1,4 +1,4 @@
-"""Tasks that each pipe a download into an upload stop each other, and fail, if they open the upload first.
+"""Tasks that each pipe a download into a live upload stop each other, and fail, if they open the upload first.
 
 The client has one connection of 16 slots, to keep the scene small.
 Right: all are saved, since "if nothing moves, uploads pass the downloads that hold the slots, and the reverse".
@@ -16,7 +16,8 @@ TASKS = 100
 
 
 async def relay(client, number):
-    sides = [client.writer("media", f"copy-{number % 8}"), client.reader("media", "master")]
+    writer = client.writer("media", f"copy-{number}", live=True)
+    sides = [writer, client.reader("media", "master")]
     first, second = sides[:: -1 if CONTROL else 1]
     try:
         async with first as one:
