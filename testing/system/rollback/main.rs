@@ -9,6 +9,7 @@ mod by_hand;
 mod copies;
 mod generations;
 mod islands;
+mod machines;
 mod moves;
 mod neighbours;
 mod notes;

@@ -19,6 +19,8 @@ struct Page {
     author: Author,
     note: Option<Note>,
     ticket: Option<u64>,
+    /// See [`NoteReply::is_current`]. It is never saved.
+    is_current: bool,
 }
 
 impl Author {
@@ -32,7 +34,9 @@ impl Author {
 impl Notebook {
     /// Starts from the notes that were [saved](Self::notes). `run` must be random.
     pub fn new(saved: Vec<KeptNote>, run: u64) -> Self {
-        let page = |KeptNote { author, note }| Some(Page { author: author?, note, ticket: None });
+        let page = |KeptNote { author, note }| {
+            Some(Page { author: author?, note, ticket: None, is_current: false })
+        };
         Self { pages: saved.into_iter().filter_map(page).collect(), last_ticket: run }
     }
 
@@ -51,7 +55,7 @@ impl Notebook {
         if let Some(page) = self.pages.iter_mut().find(|it| it.author.is_same_creation(&author)) {
             author.creation.append(&mut page.author.creation);
             (page.author, page.ticket) = (author, Some(ticket));
-            return NoteReply { ticket, note: page.note.clone() };
+            return NoteReply { ticket, note: page.note.clone(), is_current: page.is_current };
         }
         let others =
             (0..self.pages.len()).filter(|&at| self.pages[at].author.shard == author.shard);
@@ -60,16 +64,17 @@ impl Notebook {
         {
             self.pages.remove(least_needed);
         }
-        self.pages.push(Page { author, note: None, ticket: Some(ticket) });
-        NoteReply { ticket, note: None }
+        self.pages.push(Page { author, note: None, ticket: Some(ticket), is_current: false });
+        NoteReply { ticket, ..NoteReply::default() }
     }
 
     /// Says whether the note has changed, or `None` if the ticket is void.
-    pub fn keep(&mut self, Keep { ticket, mut note, .. }: Keep) -> Option<bool> {
+    pub fn keep(&mut self, Keep { ticket, mut note, is_current, .. }: Keep) -> Option<bool> {
         let page = self.pages.iter_mut().find(|page| page.ticket == Some(ticket))?;
         if let Some((new, old)) = note.as_mut().zip(page.note.as_ref()) {
             new.era = new.era.max(old.era);
         }
+        page.is_current |= is_current;
         Some(std::mem::replace(&mut page.note, note) != page.note)
     }
 
@@ -102,18 +107,32 @@ mod tests {
         let mut book = Notebook::new(Vec::new(), 0);
         let first = book.ask(author(&[(1, 7), (2, 8)])).ticket;
         let stranger = book.ask(author(&[(2, 5), (3, 6)])).ticket;
-        assert_eq!(book.keep(Keep { ticket: first, note: note(1), log: Vec::new() }), Some(true));
+        assert_eq!(book.keep(Keep { ticket: first, note: note(1), ..Keep::default() }), Some(true));
 
         let second = book.ask(author(&[(2, 8), (3, 9)]));
         assert_eq!(second.note, note(1));
-        assert_eq!(book.keep(Keep { ticket: first, note: note(2), log: Vec::new() }), None);
+        assert_eq!(book.keep(Keep { ticket: first, note: note(2), ..Keep::default() }), None);
         assert_eq!(
-            book.keep(Keep { ticket: stranger, note: note(3), log: Vec::new() }),
+            book.keep(Keep { ticket: stranger, note: note(3), ..Keep::default() }),
             Some(true)
         );
 
         let mut book = Notebook::new(book.notes(), 100);
-        assert_eq!(book.keep(Keep { ticket: second.ticket, note: note(4), log: Vec::new() }), None);
+        assert_eq!(
+            book.keep(Keep { ticket: second.ticket, note: note(4), ..Keep::default() }),
+            None
+        );
         assert_eq!(book.ask(author(&[(1, 7), (3, 9)])).note, note(1));
+    }
+
+    #[test]
+    fn a_node_is_current_from_an_open_leaders_note_until_it_restarts() {
+        let mut book = Notebook::new(Vec::new(), 0);
+        for (is_current, is_now) in [(false, false), (true, true), (false, true)] {
+            let ticket = book.ask(author(&[])).ticket;
+            book.keep(Keep { ticket, note: note(1), is_current, log: Vec::new() });
+            assert_eq!(book.ask(author(&[])).is_current, is_now);
+        }
+        assert!(!Notebook::new(book.notes(), 100).ask(author(&[])).is_current);
     }
 }

@@ -24,6 +24,21 @@ impl WitnessList {
             && (self.nodes.is_empty() || self.nodes.iter().any(heard))
     }
 
+    /// The same, even if the nodes of any one failure domain are on old disks. Only those that are
+    /// `current` are known to have forgotten nothing. Nodes that are all in one domain forget one at a time.
+    pub fn is_enough_if_one_forgets(
+        &self,
+        heard: impl Fn(&Witness) -> bool,
+        current: impl Fn(&Witness) -> bool,
+    ) -> bool {
+        let has_two = self.nodes.iter().any(|it| it.domain != self.nodes[0].domain);
+        self.nodes.iter().all(|old| {
+            let is_old =
+                |it: &Witness| if has_two { it.domain == old.domain } else { it.name == old.name };
+            self.is_enough(|it| heard(it) && (current(it) || !is_old(it)))
+        })
+    }
+
     fn spans_two_domains(&self, counts: impl Fn(&Witness) -> bool) -> bool {
         let mut domains = self.by_domain().filter(|(node, _)| counts(node)).map(|(_, it)| it);
         domains.next().is_some_and(|first| domains.any(|other| other != first))
@@ -54,6 +69,35 @@ mod tests {
                 assert!(!(list.confirms(among(holders)) && list.is_enough(among(!holders))));
             }
         }
+    }
+
+    #[test]
+    fn a_holder_is_still_heard_when_any_one_domain_has_forgotten() {
+        for list in ["ab", "aabb", "abc", "aabbc", "abcd"].map(list) {
+            let sets = || 0..1u32 << list.nodes.len();
+            for (heard, current) in sets().flat_map(|heard| sets().map(move |it| (heard, it))) {
+                if !list.is_enough_if_one_forgets(among(heard), among(current)) {
+                    continue;
+                }
+                for old in &list.nodes {
+                    let remembers = |it: &Witness| it.domain != old.domain || among(current)(it);
+                    let mut confirming = sets().filter(|holders| list.confirms(among(*holders)));
+                    assert!(confirming.all(|holders| {
+                        list.nodes.iter().any(|it| among(holders & heard)(it) && remembers(it))
+                    }));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_domain_may_forget_if_all_are_heard_or_be_silent_if_the_rest_are_current() {
+        let is_enough = |domains, heard, current| {
+            list(domains).is_enough_if_one_forgets(among(heard), among(current))
+        };
+        assert!(is_enough("abc", 0b111, 0) && is_enough("aaa", 0b111, 0));
+        assert!(is_enough("abc", 0b011, 0b011) && is_enough("aabc", 0b1100, 0b1100));
+        assert!(!is_enough("abc", 0b011, 0b001) && !is_enough("aaa", 0b011, 0b001));
     }
 
     #[test]

@@ -6,11 +6,14 @@
 //! 1. **Writes.** If that log and the tails lack no mark, they have every confirmed write. The ask has
 //!    voided all earlier tickets, so no forgotten acknowledgement can confirm another. An answered write
 //!    that has no note is on more than a majority, and so on one of these that has forgotten nothing.
+//!    A witness may have gone back together with that member, so the notes must be enough without any one
+//!    domain. They are if every witness answers, or if all domains but one do and none of those nodes has
+//!    started since an open leader wrote to it. Otherwise it takes an operator's *word* that no disk is old.
 //! 2. **Votes.** Terms come in *eras* of a million. It reserves the era after the next in the notes, and
 //!    they all *leap* to it, past any term in which one of them may have voted.
 //!
-//! They then vote only for a log as good as that one, and their leader is cold. If a write is lacking,
-//! nothing has been changed, and they wait for the others.
+//! They then vote only for a log as good as that one, and their leader is cold. It needs as much proof
+//! again, since a write may be only in a tail. If one is lacking, nothing has been changed, and they wait for the others.
 
 use std::time::Instant;
 
@@ -59,7 +62,7 @@ impl Leap {
             return Ok(());
         };
         let term = Term(era.saturating_mul(TERMS_IN_AN_ERA));
-        tracing::warn!(%term, "the notes show that no write is lacking; going on with a bare majority");
+        tracing::warn!(%term, "no write is lacking; going on with a bare majority");
         for &(id, Adrift { run, .. }) in &self.crew.0 {
             let clearance = Clearance { run, term, log };
             if id == settings.id {

@@ -109,6 +109,9 @@ pub struct Pong {
     /// If the sender has kept its disk, and has long been without a leader.
     #[prost(message, optional, tag = "9")]
     pub adrift: Option<Adrift>,
+    /// An operator has told the sender that no disk was put back, and no member has linked to it since.
+    #[prost(bool, tag = "11")]
+    pub has_word: bool,
 }
 
 /// See [`Pong::adrift`].

@@ -69,6 +69,10 @@ pub struct Member<S, L: LogReader, C> {
     scout: Option<Scout>,
     /// While it has the best log of a bare majority that cannot rejoin.
     leap: Option<Leap>,
+    /// An operator has said that no disk was put back. That covers no member which starts afterwards.
+    has_word: bool,
+    /// Its prover lacks nothing but that.
+    needs_word: bool,
     /// How many provers it has made.
     provers: u64,
     /// The last term in which it led, and since when.
@@ -116,6 +120,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             sequencer: None,
             scout: None,
             leap: None,
+            has_word: false,
+            needs_word: false,
             provers: 0,
             elected: (Term::NONE, now),
             waiting: VecDeque::new(),
@@ -165,6 +171,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                     held_us: micros(self.consensus.suspicion.held_up()),
                     vouches,
                     adrift: self.consensus.adrift(),
+                    has_word: self.has_word,
                 };
                 self.actions.push(Action::Send(from, Message::Pong(pong)));
             }
@@ -182,6 +189,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
     pub fn linked(&mut self, from: MemberId, now: Instant) {
         let sent_us = self.health.own_us(now);
         self.consensus.raft.continuity.linked(from, sent_us);
+        self.has_word = false;
         (self.rounds, self.linked_in) = (self.rounds + 1, self.rounds + 1);
         self.ping_all(now);
     }
@@ -270,9 +278,11 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         std::mem::replace(&mut self.store, store)
     }
 
-    /// An operator has said to rejoin with whichever members answer, at the risk of losing writes.
-    /// A leader that owes its place to that is cold, and stops the shard if any were confirmed.
+    /// An operator has said that the members which answer lack no write. This one rejoins with those, and a
+    /// bare majority takes the notes that it hears to be enough. The next leader is cold, and stops the shard
+    /// if those notes show a loss. If a storage node is on an old disk too, they may not.
     pub fn proceed_without_proof(&mut self) {
+        self.has_word = true;
         self.consensus.proceed_without_proof();
     }
 
@@ -305,6 +315,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         if now >= self.next_tick {
             self.tick(now);
         }
+        self.pass_on_word(now);
         self.try_to_leap(now)?;
         // Applying makes room for another entry, and proposing that gives Raft more to send.
         self.drain(now)?;
@@ -362,7 +373,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             prover.map(Prover::are_confirmed).unwrap_or_default();
         // The rest of the timeout is for the messages.
         let is_slow = self.health.sync_time(Duration::ZERO) > self.election_timeout() * 3 / 4;
-        let waiting = self.consensus.waiting();
+        let waiting = if self.needs_word { Some(Waiting::Word) } else { self.consensus.waiting() };
         Status {
             term,
             leader: self.consensus.raft.leader(),
@@ -450,6 +461,18 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         self.health.sync_time(self.consensus.raft.writes.age(now))
     }
 
+    /// One member's word is enough for all, until the shard is open.
+    fn pass_on_word(&mut self, now: Instant) {
+        self.has_word &= self.consensus.raft.proven_in != Some(self.consensus.own_term())
+            || self.consensus.raft.leader().is_none();
+        let leaping = self.leap.as_mut().and_then(|it| it.scout.prover.as_mut());
+        let prover = prover_of(&mut self.sequencer, &mut self.scout).or(leaping);
+        self.needs_word = prover.is_some_and(|prover| {
+            prover.has_word = self.has_word || self.health.pongs().any(|(_, pong)| pong.has_word);
+            prover.needs_word(now)
+        });
+    }
+
     fn try_to_leap(&mut self, now: Instant) -> Result<(), DiskError> {
         let crew =
             self.consensus.adrift().and_then(|own| Crew::led_by(&self.settings, own, &self.health));
@@ -457,15 +480,15 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             ended.scout.abandon(now, &mut self.actions);
         }
         if let Some(crew) = crew.filter(|_| self.leap.is_none()) {
-            self.leap = Some(Leap { crew, scout: self.new_scout()? });
+            self.leap = Some(Leap { crew, scout: self.new_scout(true)? });
         }
         let Some(leap) = &mut self.leap else { return Ok(()) };
         leap.advance(&self.settings, &mut self.consensus, now, &mut self.actions)
     }
 
-    fn new_scout(&mut self) -> Result<Scout, DiskError> {
+    fn new_scout(&mut self, is_for_a_leap: bool) -> Result<Scout, DiskError> {
         self.provers += 1;
-        Scout::new(self.consensus.term(), self.provers, &self.store)
+        Scout::new(self.consensus.term(), is_for_a_leap, self.provers, &self.store)
     }
 
     fn is_warm(&self) -> bool {
@@ -482,7 +505,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         }
         let is_stuck = now >= self.elected.1 + STUCK_TIMEOUTS * self.election_timeout();
         if is_stuck && !self.is_warm() && self.scout.is_none() {
-            self.scout = Some(self.new_scout()?);
+            self.scout = Some(self.new_scout(false)?);
         }
         let lacks_nothing = self.scout.as_mut().is_some_and(|it| it.lacks_nothing(now));
         Ok(!(self.is_warm() || lacks_nothing) || read_history(&self.store)?.stop.is_some())

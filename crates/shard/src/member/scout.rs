@@ -12,10 +12,13 @@ use keelhaul_model::note::{HISTORY_KEY, History};
 use super::consensus::Consensus;
 use super::message::{Payload, parse_history};
 use super::proof::{Prover, read_history};
+use super::types::era_of;
 use super::{Action, Applied, DiskError, LogPosition, LogReader, Settings, Store};
 
 pub(super) struct Scout {
     pub(super) term: Term,
+    /// It checks the log for a leap that has yet to be made.
+    is_for_a_leap: bool,
     /// For its prover.
     serial: u64,
     /// These are as they will be once the entries that have been read are applied.
@@ -26,9 +29,15 @@ pub(super) struct Scout {
 }
 
 impl Scout {
-    pub(super) fn new(term: Term, serial: u64, store: &impl Store) -> Result<Self, DiskError> {
+    pub(super) fn new(
+        term: Term,
+        is_for_a_leap: bool,
+        serial: u64,
+        store: &impl Store,
+    ) -> Result<Self, DiskError> {
         Ok(Self {
             term,
+            is_for_a_leap,
             serial,
             history: read_history(store)?,
             read: store.applied(),
@@ -61,6 +70,7 @@ impl Scout {
                     settings,
                     self.serial,
                     (self.history.clone(), self.read),
+                    self.is_for_a_leap || era_of(self.term) > self.history.era,
                     now,
                     actions,
                 )

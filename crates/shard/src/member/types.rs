@@ -370,7 +370,7 @@ pub struct Status {
     pub secured: u64,
     /// How far its store has got.
     pub applied: Applied,
-    /// Why it has not yet caught up since it started.
+    /// Why it has not yet caught up since it started, or that it needs an operator's word.
     pub waiting: Option<Waiting>,
     /// Its own disk or quota is nearly used up.
     pub is_full: bool,
@@ -395,6 +395,12 @@ pub enum Waiting {
          storage nodes' notes show that a majority lacks no write"
     )]
     Members(usize),
+    /// It has the best log of a bare majority. No note shows a lack, but one old disk could hide it.
+    #[error(
+        "it waits for the nodes that are away, since those that have restarted cannot show that their disks \
+         are not old copies"
+    )]
+    Word,
     /// Only an operator can end this.
     #[error("most members have lost their disks, or the shard was never created")]
     Operator,

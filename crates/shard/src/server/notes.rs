@@ -27,7 +27,7 @@ impl Notes {
     pub(super) fn add(&self, Keep { ticket, note, .. }: Keep) -> Option<u64> {
         let note = note.map(|it| Note { mark: it.mark, ..Note::default() });
         let (book, number) = &mut *self.latest.lock();
-        *number += u64::from(book.keep(Keep { ticket, note, log: Vec::new() })?);
+        *number += u64::from(book.keep(Keep { ticket, note, ..Keep::default() })?);
         Some(*number)
     }
 

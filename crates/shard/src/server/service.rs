@@ -298,6 +298,13 @@ impl<E: Engine> Run<E> {
     }
 
     fn explain(&self, reason: Waiting) -> String {
+        if reason == Waiting::Word {
+            return format!(
+                "{reason}. If none was put back from a copy or a snapshot, run `touch '{}'` on its \
+                 machine. If one was, that may serve old data and lose confirmed writes",
+                self.override_file()
+            );
+        }
         let names = self.creation.strangers().into_iter().map(|id| self.member(id).name);
         match Vec::from_iter(names).join(", ") {
             names if names.is_empty() => reason.to_string(),

@@ -75,16 +75,21 @@ impl<E: Engine> Run<E> {
             let is_stuck = began.elapsed() >= COMPLAIN_AFTER && waiting != complained;
             let is_stuck = is_stuck && waiting == self.status.read().waiting;
             if let Some(reason) = waiting.filter(|it| is_stuck && *it != Waiting::Entries) {
-                let file = self.server.config.data_dir.join(crate::disk::OVERRIDE);
-                let file = file.display();
+                let file = self.override_file();
                 let without = match self.unlinked_members().join(", ") {
                     names if names.is_empty() => names,
                     names => format!(" without hearing from {names}"),
                 };
-                tracing::warn!(%reason, "waiting; to go on{without}, at the risk of losing writes, create {file}");
+                tracing::warn!(%reason, "waiting; to go on{without}, at the risk of serving old data and losing confirmed writes, create {file}");
                 complained = waiting;
             }
         }
+    }
+
+    /// The path of the file with which an operator ends a wait.
+    pub(super) fn override_file(&self) -> String {
+        let file = self.server.config.data_dir.join(crate::disk::OVERRIDE);
+        std::path::absolute(&file).unwrap_or(file).display().to_string()
     }
 
     fn measure(&self, waiting: Option<Waiting>) -> Result<DiskUsage, DiskError> {

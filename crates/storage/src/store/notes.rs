@@ -358,7 +358,7 @@ mod tests {
         for write in 1..=3 {
             let notes = Notes::load(&disk, 7, 0);
             let keep =
-                Keep { ticket: ask(&notes).ticket, note: Some(note(write)), log: Vec::new() };
+                Keep { ticket: ask(&notes).ticket, note: Some(note(write)), ..Keep::default() };
             notes.save(&disk, notes.add(keep).unwrap(), 0).unwrap();
             assert_eq!(ask(&Notes::load(&disk, 7, 0)).note, Some(note(write)));
         }
@@ -379,7 +379,12 @@ mod tests {
             let mark = Some(Mark { write, ..Mark::default() });
             let entry = vec![1; if write == 77 { 3 << 20 } else { 3 << 10 }];
             let log = vec![Logged { mark, entry, ..Logged::default() }];
-            let keep = Keep { ticket, note: Some(Note { mark, ..Note::default() }), log };
+            let keep = Keep {
+                ticket,
+                note: Some(Note { mark, ..Note::default() }),
+                log,
+                is_current: true,
+            };
             notes.save(disk, notes.add(keep).unwrap(), room).unwrap();
         }
         [first_id, notes.shelf(room).id]

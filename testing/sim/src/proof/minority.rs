@@ -10,7 +10,7 @@ use crate::shard::disk::Disk;
 use crate::shard::plan::Draw;
 
 /// The wait before a leap, an election, and two waits for silent neighbours, with as much to spare.
-const OUTAGE: Duration = Duration::from_secs(6);
+pub(super) const OUTAGE: Duration = Duration::from_secs(6);
 
 impl World {
     pub(super) fn lose_minorities(&mut self) -> Verdict {

@@ -6,11 +6,13 @@
 //!
 //! - `scenario` is the course of a history: one disaster after another.
 //! - `minority` is a part of it in which at most one disk is old.
+//! - `machines` is a second history, in which members and storage nodes fail together.
 //! - `world` carries messages and calls, and judges the answers.
 //! - `process` runs a member, and can bring it back with its memory.
 //! - `lost_marks` knows which stops an earlier rollback excuses.
 
 mod lost_marks;
+mod machines;
 mod minority;
 mod process;
 mod scenario;
@@ -52,11 +54,12 @@ pub struct Report {
 }
 
 /// What any long run must have seen.
-pub const EVENTS: [&str; 13] = [
+pub const EVENTS: [&str; 14] = [
     "every storage node went back",
     "a warm leader passed a silent node over",
     "a history forked",
     "a bare majority served",
+    "an operator vouched for a bare majority",
     "a shard stopped",
     "a shard on old disks served",
     "the latest disks were put back",
@@ -72,12 +75,15 @@ type Verdict<T = ()> = Result<T, (Check, String)>;
 
 /// Runs the history that `seed` stands for. Keeping its trace does not change it.
 pub fn run(seed: u64, keeps_trace: bool) -> Report {
-    let mut world = World::new(seed, keeps_trace);
-    let verdict = catch_unwind(AssertUnwindSafe(|| world.play()))
-        .unwrap_or_else(|panic| Err((Check::NoPanic, crate::panic_text(&*panic))));
-    Report {
-        violation: verdict.err(),
-        events: world.events,
-        trace: world.trace.unwrap_or_default(),
-    }
+    let mut report = Report { violation: None, events: BTreeSet::new(), trace: String::new() };
+    let mut play = |course: fn(&mut World) -> Verdict| {
+        let mut world = World::new(seed, keeps_trace);
+        let verdict = catch_unwind(AssertUnwindSafe(|| course(&mut world)))
+            .unwrap_or_else(|panic| Err((Check::NoPanic, crate::panic_text(&*panic))));
+        report.events.extend(world.events);
+        report.trace.extend(world.trace);
+        verdict
+    };
+    let violation = play(World::play).and_then(|()| play(World::fail_machines)).err();
+    Report { violation, ..report }
 }

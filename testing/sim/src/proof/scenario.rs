@@ -436,12 +436,16 @@ impl World {
         self.members[seat].disk = disk;
     }
 
-    /// Each node is a failure domain, but for the last two, which are one.
     fn order_list(&mut self) {
         let size = self.rng.pick(&[3, 3, 4, 5]);
         let mut numbers = self.rng.choose_multiple(0..NODES - 1, size);
         numbers.extend(numbers.contains(&(NODES - 2)).then_some(NODES - 1));
         numbers.sort_unstable();
+        self.order_these(numbers);
+    }
+
+    /// Each node is a failure domain, but for the last two, which are one.
+    pub(super) fn order_these(&mut self, numbers: Vec<usize>) {
         self.note(format_args!("LIST {numbers:?}"));
         let witness = |number: usize| Witness {
             spinning: false,

@@ -46,6 +46,8 @@ pub(super) struct Link {
     pub(super) was_tried: bool,
     /// It has answered one, and whether it had a note then.
     pub(super) had_note: Option<bool>,
+    /// That answer was [current](keelhaul_model::note::NoteReply::is_current).
+    pub(super) is_current: bool,
     /// Its connection has lasted since the shard opened, or since before an echo on another anchor.
     is_anchor: bool,
     /// While an echo is under way: the connections that it will make anchors.
@@ -133,6 +135,7 @@ impl Links {
                 ticket: 0,
                 was_tried: false,
                 had_note: None,
+                is_current: false,
                 is_anchor: false,
                 echo: None,
                 noted: 0,
@@ -175,6 +178,7 @@ impl Links {
             (Heard::Asked(reply), Stage::Asking) => {
                 (link.stage, link.ticket) = (Stage::Asked { at: end }, reply.ticket);
                 (link.was_tried, link.had_note) = (true, Some(reply.note.is_some()));
+                link.is_current = reply.is_current;
             }
             (Heard::Kept, Stage::Keeping { through, since }) => {
                 (link.stage, link.noted, link.was_late) =
@@ -210,7 +214,7 @@ impl Links {
         self.all.values_mut().filter(is_ripe).for_each(|link| link.stage = Stage::Ready);
     }
 
-    /// Sends a note that covers the writes up to `through` to the nodes that are due one. Each is
+    /// For an open leader. Sends a note that covers the writes up to `through` to the nodes that are due one. Each is
     /// to have one that covers those up to `for_all`.
     pub(super) fn send<'a, C>(
         &mut self,
@@ -234,7 +238,7 @@ impl Links {
                 let note = note();
                 let (log, through) = backlog.due(link.noted, through, &note.tail);
                 link.stage = Stage::Keeping { through, since: now };
-                let keep = Keep { ticket: link.ticket, note: Some(note), log };
+                let keep = Keep { ticket: link.ticket, note: Some(note), is_current: true, log };
                 actions.push(Action::Witness(number, Step::Keep(keep)));
             }
         }
@@ -252,7 +256,7 @@ impl Links {
             && let (Some(number), Stage::Asked { .. }) = (link.number, link.stage)
         {
             link.stage = Stage::Keeping { through, since: now };
-            let keep = Keep { ticket: link.ticket, note: Some(note), log: Vec::new() };
+            let keep = Keep { ticket: link.ticket, note: Some(note), ..Keep::default() };
             actions.push(Action::Witness(number, Step::Keep(keep)));
         }
     }

@@ -37,6 +37,10 @@ const MAX_TAIL_ENTRY_BYTES: usize = 64 << 10;
 pub(super) struct Prover {
     settings: Settings,
     is_scouting: bool,
+    /// Its log is that of a [leap](super::leap), so only the notes can show that it lacks no write.
+    rests_on_a_leap: bool,
+    /// An operator has said that no disk was put back.
+    pub(super) has_word: bool,
     /// Its links to other members show that its memory has not been restored.
     pub(super) is_unbroken: bool,
     /// More than a majority of the members have the log up to this index.
@@ -99,14 +103,10 @@ impl Prover {
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Result<Self, DiskError> {
-        Ok(Self::as_of(
-            settings,
-            serial,
-            (read_history(store)?, store.applied()),
-            false,
-            now,
-            actions,
-        ))
+        let (history, applied) = (read_history(store)?, store.applied());
+        let rests_on_a_leap = era_of(applied.position.term) > history.era;
+        let prover = Self::as_of(settings, serial, (history, applied), now, actions);
+        Ok(Self { rests_on_a_leap, ..prover })
     }
 
     /// One for a [`Scout`](super::scout::Scout), which can record nothing that it finds.
@@ -114,24 +114,30 @@ impl Prover {
         settings: &Settings,
         serial: u64,
         end: (History, Applied),
+        rests_on_a_leap: bool,
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Self {
-        Self::as_of(settings, serial, end, true, now, actions)
+        Self {
+            is_scouting: true,
+            rests_on_a_leap,
+            ..Self::as_of(settings, serial, end, now, actions)
+        }
     }
 
     fn as_of<C>(
         settings: &Settings,
         serial: u64,
         (history, applied): (History, Applied),
-        is_scouting: bool,
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) -> Self {
         // The links of different provers must never have one number.
         let before_links = serial << 32;
         let mut prover = Self {
-            is_scouting,
+            is_scouting: false,
+            rests_on_a_leap: false,
+            has_word: false,
             is_unbroken: true,
             spread: 0,
             may_spread: false,

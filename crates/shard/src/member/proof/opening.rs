@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use keelhaul_model::defect::Defect;
-use keelhaul_model::note::{Doubt, Mark, Note, NoteReply, Stop, TailWrite, Witness};
+use keelhaul_model::note::{Doubt, Mark, Note, NoteReply, Stop, TailWrite, Witness, WitnessList};
 
 use super::links::Link;
 use super::tail::{self, Signer};
 use super::{Phase, Prover};
 use crate::member::message::Payload;
+use crate::member::types::era_of;
 use crate::member::{Action, DiskError, Heard};
 
 /// How long a warm leader waits for enough witnesses. Longer covers more nodes whose own memory was
@@ -158,14 +159,26 @@ impl Prover {
         let (Phase::Asking(inquiry), true) = (&self.phase, self.may_begin(is_warm, now)) else {
             return false;
         };
-        let last = self.applied.last_write;
-        let last = tail::following(&inquiry.tails, last).last().map_or(last, |write| write.index);
-        if let Some((member, mark)) =
-            inquiry.confirmed.iter().find(|it| self.history.lacks(it.1, last))
-        {
+        if let Some((member, mark)) = self.beyond_the_tails(inquiry) {
             self.stop(self.describe_lack(*mark, member));
         }
         self.is_asking()
+    }
+
+    /// A neighbour whose mark it would lack even after a replay.
+    fn beyond_the_tails<'a>(&self, inquiry: &'a Inquiry) -> Option<(&'a String, &'a Mark)> {
+        let last = self.applied.last_write;
+        let last = tail::following(&inquiry.tails, last).last().map_or(last, |write| write.index);
+        inquiry.confirmed.iter().find(|it| self.history.lacks(it.1, last))
+    }
+
+    /// Whether no write is known to be lacking, and it would go on if it knew that no disk was put back.
+    pub(crate) fn needs_word(&self, now: Instant) -> bool {
+        let Phase::Asking(inquiry) = &self.phase else { return false };
+        now >= inquiry.began + NEIGHBOURS
+            && self.may_be_fooled()
+            && self.has_heard_enough()
+            && self.beyond_the_tails(inquiry).is_none()
     }
 
     /// For [a leap](crate::member::leap). If no write is lacking, it sends each note back with an era that
@@ -230,8 +243,25 @@ impl Prover {
 
     /// A node that has no note may have lost it, so it counts as silent.
     pub(super) fn is_heard(&self, node: &Witness) -> bool {
-        self.links.is(node, |link| link.had_note == Some(true))
-            || matches!(&self.phase, Phase::Asking(it) if it.without.contains(&node.name))
+        self.links.is(node, |link| link.had_note == Some(true)) || self.is_gone(node)
+    }
+
+    fn is_gone(&self, node: &Witness) -> bool {
+        matches!(&self.phase, Phase::Asking(it) if it.without.contains(&node.name))
+    }
+
+    fn has_heard_enough(&self) -> bool {
+        self.lists().all(|list| list.is_enough(|node| self.is_heard(node)))
+    }
+
+    /// Whether one failure domain on old disks could hide a write from both its log and the notes that it
+    /// has heard. Without a leap it takes a second one to hide it from the log.
+    fn may_be_fooled(&self) -> bool {
+        let is_current =
+            |node: &Witness| self.links.is(node, |link| link.is_current) || self.is_gone(node);
+        let is_safe =
+            |list: &WitnessList| list.is_enough_if_one_forgets(|it| self.is_heard(it), is_current);
+        self.rests_on_a_leap && !self.has_word && !self.lists().all(is_safe)
     }
 
     fn may_begin(&self, is_warm: bool, now: Instant) -> bool {
@@ -240,7 +270,8 @@ impl Prover {
         let all = |holds: fn(&Link) -> bool| {
             self.lists().flat_map(|list| &list.nodes).all(|node| self.links.is(node, holds))
         };
-        let is_proven = self.lists().all(|list| list.is_enough(|node| self.is_heard(node)))
+        let is_proven = self.has_heard_enough()
+            && (self.has_rafts_proof(is_warm, is_repeat) || !self.may_be_fooled())
             && (all(|link| link.was_tried) || now >= inquiry.stragglers_until(is_warm));
         let awaits_neighbours = !self.has_rafts_proof(is_warm, is_repeat)
             && now < began + NEIGHBOURS
@@ -286,6 +317,7 @@ impl Prover {
             self.history.book = number(b"book");
         }
         let id = number(b"reign");
+        (self.history.era, self.rests_on_a_leap) = (era_of(position.term), false);
         self.history.begin_reign(id, last, !self.has_rafts_proof(is_warm, is_repeat));
         if !self.has_changed && !payload.has_effects() {
             self.history.open_bare(self.end + 1);

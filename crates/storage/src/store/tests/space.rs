@@ -334,7 +334,7 @@ async fn p1_e_a_disk_with_no_free_block_keeps_its_first_notes() {
     for shard in 0..1000 {
         let ticket = store.ask_for_note(Author { shard, ..Author::default() }).ticket;
         store
-            .keep_note(Keep { ticket, note: Some(Note::default()), log: Vec::new() })
+            .keep_note(Keep { ticket, note: Some(Note::default()), ..Keep::default() })
             .await
             .unwrap();
     }
