@@ -23,10 +23,10 @@ pub(crate) type Rows = BTreeMap<Bytes, Bytes>;
 /// How long one attempt may take.
 const ATTEMPT: Duration = Duration::from_secs(2);
 
-/// The first byte of a command, and two answers, as the catalog encodes them.
+/// The first byte of a command, and what follows that of two answers, as the catalog encodes them.
 const FORMAT: u8 = Formats::at(level::OWN).catalog;
-const DONE: &[u8] = &[FORMAT, 0x0a, 0];
-const DECLINED: &[u8] = &[FORMAT, 0x12, 0];
+const DONE: &[u8] = &[0x0a, 0];
+const DECLINED: &[u8] = &[0x12, 0];
 
 /// The catalog's compare-and-swap command, with which a test can write any key.
 #[derive(Clone, PartialEq, Message)]
@@ -80,6 +80,9 @@ impl Swap {
     /// One attempt. Says whether the checks held.
     pub(crate) async fn send(&self, client: &Arc<dyn ShardClient>) -> Result<bool, Fault> {
         let answer = client.execute(self.command(), soon()).await?;
+        // A shard that has been told of no level answers at the one before its own.
+        let (format, answer) = (answer[0], &answer[1..]);
+        assert!([Formats::at(level::OWN - 1).catalog, FORMAT].contains(&format), "{format}");
         assert!(answer == DONE || !self.checks.is_empty() && answer == DECLINED, "{answer:?}");
         Ok(answer == DONE)
     }
