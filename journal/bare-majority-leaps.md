@@ -3,7 +3,7 @@
 Two members of three, or three of five, that cannot rejoin for want of replies check their best log against the storage nodes' notes. If it lacks
 nothing they reserve a new range of terms in those notes, and elect a cold leader there. A write that needs no note now needs one, or more than a majority.
 
-**Status:** in force. It replaces [the pledges](bugs/three-down-after-one-restart.md) and [the counts in shared memory](bugs/three-down-after-one-crash.md).
+**Status:** in force, but [it needs more proof](leap-needs-proof-without-any-one-domain.md) than is described here. It replaces [the pledges](bugs/three-down-after-one-restart.md) and [the counts in shared memory](bugs/three-down-after-one-crash.md).
 
 ## The problem
 

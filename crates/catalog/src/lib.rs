@@ -61,7 +61,7 @@ pub use moves::Moves;
 pub use moves::gauge::{Load, Loads, Reading};
 pub use moves::mover::Step;
 pub use sample::Sample;
-pub use standing::trouble_of;
+pub use standing::{OVERRIDE, trouble_of};
 pub use upgrade::check_upgrade;
 
 type Result<T, E = Error> = std::result::Result<T, E>;

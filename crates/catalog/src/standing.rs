@@ -2,6 +2,10 @@
 
 use keelhaul_model::note::{Phase, Standing};
 
+/// The file in a member's folder with which an operator ends its wait. A member names it in its reason for
+/// waiting if nothing else that runs could.
+pub const OVERRIDE: &str = "proceed-without-proof";
+
 /// Why a shard serves nobody or confirms no write, and what to do about it. There is nothing to say of
 /// one that is well.
 pub fn trouble_of(standing: &Standing) -> Option<String> {

@@ -33,15 +33,16 @@ pub(crate) struct OwnReport {
 }
 
 impl OwnReport {
-    /// It has a problem for each shard that is stopped, or waits for storage nodes, and then `last`.
+    /// It has a problem for each shard that is stopped, or waits for storage nodes or an operator, and then `last`.
     pub(crate) async fn make(catalog: &Catalog, last: &str) -> Self {
-        let mut standings = catalog.standings(PEER_TIMEOUT).await;
+        let (mut standings, overrides) =
+            tokio::join!(catalog.standings(PEER_TIMEOUT), catalog.awaited_overrides());
         let collection_held = standings.iter().any(|(_, it)| it.phase() == Phase::Stopped);
         standings.retain(|(_, it)| it.phase() == Phase::Stopped || !it.silent.is_empty());
         let troubles = standings.iter().filter_map(|(_, it)| trouble_of(it));
         Self {
             collection_held,
-            problems: troubles.chain([last.into()]).collect(),
+            problems: troubles.chain(overrides).chain([last.into()]).collect(),
             ..Self::default()
         }
     }

@@ -46,6 +46,23 @@ async fn p1_h_a_member_that_is_too_slow_to_vote_is_reported() {
     wait_until_flawless(&shard).await;
 }
 
+/// It commits without its own disk, so it is never behind.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_leader_whose_sync_never_ends_is_reported() {
+    let mut shard = Shard::start(3, "").await;
+    shard.kill(&[0, 1, 2]);
+    let troubles = Vec::from_iter(shard.members.iter_mut().map(|it| it.invite_trouble()));
+    shard.bring_back(&[0, 1, 2]).await;
+    let (leader, client) = (shard.wait_until_healthy().await, shard.client());
+    std::fs::write(&troubles[leader], "slow sync 600000").unwrap();
+    eventually("it is reported", async || {
+        let member = client.members().await.remove(leader);
+        // It is behind instead, if an election has come first.
+        member.state.is_err() || member.flaw.is_some_and(|it| it.contains("too slow"))
+    })
+    .await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_f_a_leader_whose_reads_hang_hands_over() {
     let mut shard = Shard::start(3, "").await;

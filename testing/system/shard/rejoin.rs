@@ -429,6 +429,35 @@ async fn p1_f_three_with_one_dead_ride_out_restarts_and_an_old_disk_beside_a_sou
     ledger.verify(&shard).await;
 }
 
+/// `rank` 0 is the leader.
+async fn p1_f_a_member_restarts_beside_one_whose_disk_hangs(rank: usize) {
+    let mut shard = Shard::with_witnesses(3, "").await;
+    shard.kill(&[0, 1, 2]);
+    let troubles = Vec::from_iter(shard.members.iter_mut().map(|it| it.invite_trouble()));
+    shard.bring_back(&[0, 1, 2]).await;
+    let (ledger, order) = (Ledger::new(&shard), shard.leader_first().await);
+    std::fs::write(&troubles[order[rank]], "slow sync 600000").unwrap();
+    ledger.save(20).await;
+    shard.kill(&[order[2]]);
+    shard.launch(&[order[2]]);
+    ledger.save(20).await;
+    assert_eq!(ledger.missing().await, 0);
+}
+cases!(p1_f_a_member_restarts_beside_one_whose_disk_hangs: leader(0), follower(1));
+
+/// So it is while a shard grows, if one of its new members does not answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_f_three_of_five_restart_beside_an_empty_disk_and_a_dead_member() {
+    let mut shard = Shard::with_witnesses(5, "").await;
+    let ledger = Ledger::new(&shard);
+    shard.kill(&[3, 4]);
+    ledger.save(20).await;
+    shard.kill(&[0, 1, 2]);
+    shard.members[3].swap_disk(Empty);
+    shard.bring_back(&[3, 0, 1, 2]).await;
+    ledger.verify(&shard).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_b_two_of_three_that_lack_writes_wait_for_the_third_and_change_nothing() {
     let mut shard = Shard::with_witnesses(3, "").await;

@@ -613,3 +613,28 @@ async fn a_storage_node_cannot_read_the_key_of_the_tails_or_give_orders() {
     assert!(node.order(Order::default(), soon()).await.is_err());
     assert!(get(&shard.client(), HISTORY_KEY).await.unwrap().is_some());
 }
+
+/// The write commits on the leader and on a follower, which then forgets it and leaps with the third member.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_b_a_gateway_stops_no_shard_that_has_leapt_past_a_write_which_was_never_answered() {
+    let mut shard = Shard::with_witnesses(3, "").await;
+    let [leader, forgetful, lagging] = shard.leader_first().await[..] else { unreachable!() };
+    shard.kill(&[lagging]);
+    let gateway = confirm_a_write(&shard).await;
+    freeze(&shard.members[forgetful]);
+    shard.members[forgetful].keep_old_disk();
+    shard.members[forgetful].signal(Signal::CONT);
+    let read = async || get(&gateway, "k").await.ok();
+    eventually_some("it is read", read).await;
+    shard.storage.iter().for_each(freeze);
+    Swap::set("unanswered", SAVED).confirm(&gateway).await.expect_err("it has no note");
+    // An answer carries a mark.
+    _ = get(&gateway, "k").await;
+
+    shard.kill(&[leader, forgetful]);
+    shard.kill_storage(&[0, 1, 2]);
+    shard.members[forgetful].swap_disk(Disk::Old);
+    shard.storage.iter_mut().for_each(Member::start);
+    shard.launch(&[forgetful, lagging]);
+    assert_eq!(eventually_some("it serves that gateway", read).await, SAVED);
+}

@@ -315,6 +315,11 @@ impl Catalog {
         join_all(ids.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
+    /// For people: the members that wait for an operator to vouch for the disks, each with the command.
+    pub async fn awaited_overrides(&self) -> Vec<String> {
+        self.router.maps.awaited_overrides().await
+    }
+
     /// How each member of each shard is, by shard id.
     pub async fn probe_members(&self) -> Vec<(ShardId, MemberStatus)> {
         self.router.maps.probe_members().await

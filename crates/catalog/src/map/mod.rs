@@ -157,6 +157,22 @@ impl Maps {
         join_all(probes).await.into_iter().flatten().collect()
     }
 
+    /// What those members say that wait for [the override](crate::OVERRIDE). Without a map, only the root's are asked.
+    pub(crate) async fn awaited_overrides(&self) -> Vec<String> {
+        let map = self.known();
+        let others = map.shards.iter().skip(1).map(|it| (it.id, self.cluster.shard(it)));
+        let shards = [(ShardId(0), self.root.shard.0.clone())].into_iter().chain(others);
+        let probes = shards.map(|(id, shard)| async move {
+            shard.members().await.into_iter().filter_map(
+                move |MemberStatus { address, state, .. }| {
+                    let reason = state.err().filter(|it| it.contains(crate::OVERRIDE))?;
+                    Some(format!("shard {id} at {address}: {reason}"))
+                },
+            )
+        });
+        join_all(probes).await.into_iter().flatten().collect()
+    }
+
     /// The routes of the latest map, which is read if there is none yet.
     pub(crate) async fn routes(&self, retry: &mut Retry) -> Result<Arc<Routes>> {
         loop {

@@ -22,8 +22,15 @@ impl History {
     /// The same, but leaving out the last reigns if they have written nothing. A copy of the shard that
     /// lacks only those has lost nothing.
     pub fn written_tip(&self, last_write: u64) -> Mark {
-        let mut tip = self.tip(last_write);
-        for [before, reign] in self.reigns.array_windows().rev() {
+        self.written(self.tip(last_write))
+    }
+
+    /// The same for any of its marks.
+    pub fn written(&self, mut tip: Mark) -> Mark {
+        let last = tip.reign;
+        for [before, reign] in
+            self.reigns.array_windows().rev().skip_while(|it| it[1].number > last)
+        {
             if (reign.number, reign.bare_opening) != (tip.reign, tip.write) {
                 break;
             }

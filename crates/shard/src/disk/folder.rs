@@ -22,6 +22,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
+use keelhaul_catalog::OVERRIDE;
 use parking_lot::Mutex;
 
 use super::{DiskLog, Memory, RocksStore, has_lost_name};
@@ -39,8 +40,6 @@ const KEPT: &str = "kept";
 const GENERATION: &str = "generation";
 const RETIRED: &str = "retired";
 const LEVEL: &str = "level";
-/// An operator creates this file to end a wait that could otherwise last for ever.
-pub(crate) const OVERRIDE: &str = "proceed-without-proof";
 
 #[derive(Debug)]
 pub(crate) struct Folder {
@@ -172,7 +171,11 @@ impl Folder {
         }
         let founders = config.founders().filter(|_| config.may_grow);
         if founders.zip(log.owner()).is_some_and(|(founders, owner)| founders.owns(&owner)) {
-            let grow = || self.replace_marks(&self.marks()?.with_newcomers(config.members.len()));
+            // It only adds marks, so that a crash leaves it with those of its creation.
+            let grow = || {
+                create_durably(&self.path.join(MARKS))?;
+                self.keep_marks(&Marks::default().with_newcomers(config.members.len()))
+            };
             grow().map_err(DiskError::from)?;
             log.rename_owner(&config.identity())?;
         }

@@ -16,7 +16,7 @@ use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
-pub(crate) use self::folder::{Folder, OVERRIDE};
+pub(crate) use self::folder::Folder;
 pub(crate) use self::log::DiskLog;
 pub(crate) use self::store::Memory;
 pub use self::store::RocksStore;

@@ -1,6 +1,7 @@
 //! The behaviours of raft-engine and RocksDB that a member relies on.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -366,4 +367,30 @@ fn the_count_of_keys_includes_every_rewriting_until_a_flush() {
     assert_eq!(store.figures().unwrap().keys, 100);
     store.flush().unwrap();
     assert_eq!(store.figures().unwrap().keys, 1);
+}
+
+/// A folder of marks that was replaced would be missing for a moment, in which a crash may come.
+#[test]
+fn p1_a_growth_never_takes_the_marks_of_a_members_creation_away() {
+    let path = TempDir::new().unwrap();
+    let config = |size: usize| {
+        let member = |it| format!("[[members]]\nname = 'm{it}'\naddress = '127.0.0.1:{it}'\n");
+        let text = format!(
+            "shard = 0\ndata_dir = {:?}\n[node]\nname = 'm1'\ncluster_id = 'c'\nlisten = '127.0.0.1:1'\n\
+             ca = 'ca'\ncertificate = 'pem'\nkey = 'key'\n{}",
+            path.path(),
+            String::from_iter((1..=size).map(member))
+        );
+        crate::Config {
+            may_grow: true,
+            ..keelhaul_node::config::parse(&text, path.path(), &[]).unwrap()
+        }
+    };
+    drop(crate::create(&config(3)).unwrap());
+    let (folder, marks) = (Arc::new(Folder::open(path.path()).unwrap()), path.path().join("marks"));
+    let (before, held) = (folder.marks().unwrap(), fs::File::open(&marks).unwrap());
+    drop(folder.open_files(&config(5)).unwrap());
+    assert_eq!(folder.marks().unwrap(), before.with_newcomers(5));
+    let inodes = [held.metadata(), fs::metadata(marks)].map(|it| it.unwrap().ino());
+    assert_eq!(inodes[0], inodes[1]);
 }

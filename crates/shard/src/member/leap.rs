@@ -30,13 +30,13 @@ use super::{Action, Adrift, Clearance, DiskError, LogReader, MemberId, Message, 
 pub(super) struct Crew(Vec<(MemberId, Adrift)>);
 
 impl Crew {
-    /// There is one if a majority answers but not every member, all of those are adrift, and this member has the best log.
+    /// There is one if a majority is adrift, some of it has yet to rejoin, and this member has the best log.
+    /// Any other member counts as away, though it may answer: its disk may be empty, or may hang.
     pub(super) fn led_by(settings: &Settings, own: Adrift, health: &Health) -> Option<Self> {
-        let others = health.pongs().map(|(id, pong)| Some((id, pong.adrift?)));
-        let all = others.chain([Some((settings.id, own))]).collect::<Option<Vec<_>>>()?;
+        let others = health.pongs().filter_map(|(id, pong)| Some((id, pong.adrift?)));
+        let all = Vec::from_iter(others.chain([(settings.id, own)]));
         let best = all.iter().max_by_key(|(id, it)| (it.log, *id))?.0;
-        let is_stuck = (settings.majority()..settings.size).contains(&all.len())
-            && all.iter().any(|it| it.1.run.is_some());
+        let is_stuck = all.len() >= settings.majority() && all.iter().any(|it| it.1.run.is_some());
         (is_stuck && best == settings.id).then_some(Self(all))
     }
 }

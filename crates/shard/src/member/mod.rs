@@ -86,6 +86,8 @@ pub struct Member<S, L: LogReader, C> {
     linked_in: u64,
     /// What the last [`Self::advance`] was told.
     wall_ms: u64,
+    /// The age then of the oldest write to the log that was under way.
+    writing_for: Duration,
     health: Health,
     usage: DiskUsage,
     /// When its store last got a new reading of the shard's clock, or was opened.
@@ -129,6 +131,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             rounds: 0,
             linked_in: 0,
             wall_ms: 0,
+            writing_for: Duration::ZERO,
             usage: DiskUsage { log_limit: u64::MAX, log_ceiling: u64::MAX, ..DiskUsage::default() },
             clock_moved: now,
             ticks: 0,
@@ -170,7 +173,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                     late_us,
                     held_us: micros(self.consensus.suspicion.held_up()),
                     vouches,
-                    adrift: self.consensus.adrift(),
+                    adrift: self.adrift(),
                     has_word: self.has_word,
                 };
                 self.actions.push(Action::Send(from, Message::Pong(pong)));
@@ -310,7 +313,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             ));
         }
         self.written_keys.clear();
-        self.wall_ms = wall_ms;
+        (self.wall_ms, self.writing_for) = (wall_ms, self.consensus.raft.writes.age(now));
         self.count_quiet_ticks(now);
         if now >= self.next_tick {
             self.tick(now);
@@ -372,13 +375,15 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         let (is_all_confirmed, is_confirmed) =
             prover.map(Prover::are_confirmed).unwrap_or_default();
         // The rest of the timeout is for the messages.
-        let is_slow = self.health.sync_time(Duration::ZERO) > self.election_timeout() * 3 / 4;
+        let is_slow =
+            |writing_for| self.health.sync_time(writing_for) > self.election_timeout() * 3 / 4;
         let waiting = if self.needs_word { Some(Waiting::Word) } else { self.consensus.waiting() };
         Status {
             term,
             leader: self.consensus.raft.leader(),
             is_serving: prover.is_some_and(Prover::is_open),
             mark: prover.and_then(Prover::mark),
+            secured_mark: prover.and_then(Prover::secured_mark),
             is_all_confirmed,
             is_confirmed,
             last_unawaited: prover.map_or(0, |it| it.last_unawaited),
@@ -388,8 +393,11 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             is_full: self.usage.is_full,
             is_dispensable: self.health.are_all_beyond(self.store.applied().position.index),
             unheard: unheard.map(|id| 1 << id.0).sum(),
-            is_slow,
-            is_fit: waiting.is_none() && !is_slow && !self.consensus.raft.writes.is_full(),
+            is_slow: is_slow(self.writing_for),
+            is_fit: waiting.is_none()
+                && !is_slow(Duration::ZERO)
+                && !self.is_hung()
+                && !self.consensus.raft.writes.is_full(),
             is_opened: self.consensus.raft.proven_in == Some(term),
         }
     }
@@ -473,9 +481,17 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         });
     }
 
+    /// One whose disk hangs could take no part in a leap, and may have a log that it will never sync.
+    fn adrift(&mut self) -> Option<Adrift> {
+        self.consensus.adrift().filter(|_| !self.is_hung())
+    }
+
+    fn is_hung(&self) -> bool {
+        self.writing_for > self.election_timeout()
+    }
+
     fn try_to_leap(&mut self, now: Instant) -> Result<(), DiskError> {
-        let crew =
-            self.consensus.adrift().and_then(|own| Crew::led_by(&self.settings, own, &self.health));
+        let crew = self.adrift().and_then(|own| Crew::led_by(&self.settings, own, &self.health));
         if let Some(ended) = self.leap.take_if(|it| crew.as_ref() != Some(&it.crew)) {
             ended.scout.abandon(now, &mut self.actions);
         }

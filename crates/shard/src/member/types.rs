@@ -359,6 +359,8 @@ pub struct Status {
     pub is_serving: bool,
     /// How far the shard has come, if this member serves it and it has witnesses.
     pub mark: Option<Mark>,
+    /// The same, but only as far as its writes are [secured](Self::secured). Callers are given this one.
+    pub secured_mark: Option<Mark>,
     /// Enough witnesses have a note of every write that it has proposed.
     pub is_all_confirmed: bool,
     /// The same, leaving out the writes whose answers do not wait for that.
@@ -376,7 +378,8 @@ pub struct Status {
     pub is_full: bool,
     /// A bit for each member, by its id, that has not answered its latest pings.
     pub unheard: u8,
-    /// Its syncs take so long that an election would not wait for its vote, or a read is stuck.
+    /// Its syncs take so long that an election would not wait for its vote, or a read is stuck. A sync that is
+    /// under way counts too.
     pub is_slow: bool,
     /// It has caught up, and its own disk would not hold up a call.
     pub is_fit: bool,

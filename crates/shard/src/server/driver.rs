@@ -246,7 +246,7 @@ impl<E: Engine> Drop for Driver<E> {
     fn drop(&mut self) {
         let mut status = self.run.status.write();
         (status.term, status.leader, status.is_serving) = (Term::NONE, None, false);
-        status.mark = None;
+        (status.mark, status.secured_mark) = (None, None);
         self.run.subscribers.dismiss_all();
         self.run.server.metrics.has_leader.set(0);
         self.run.server.metrics.is_leader.set(0);

@@ -331,7 +331,7 @@ impl<E: Engine> Run<E> {
             Some(Operation::Execute(execute)) => {
                 let answers = self.execute(execute.commands, terms).await?;
                 let status = *self.status.read();
-                Response { answers, mark: status.mark, ..self.response(&status) }
+                Response { answers, mark: status.secured_mark, ..self.response(&status) }
             }
             Some(Operation::Order(mut order)) => {
                 let links_to_try = order.links_to_try.take();
@@ -388,9 +388,12 @@ impl<E: Engine> Run<E> {
     /// Most reads need nothing of the driver. The rest go through the log first, as a command that
     /// changes nothing.
     async fn read(&self, read: Read, terms: Terms, session: &Session) -> Result<Response, Fault> {
-        let Status { is_serving, mark, .. } = *self.status.read();
+        let Status { is_serving, mark, secured_mark, .. } = *self.status.read();
         let is_passed = |shown: Mark| {
-            mark.is_some_and(|own| own.reign_id == shown.reign_id && own.write >= shown.write)
+            [mark, secured_mark]
+                .iter()
+                .flatten()
+                .any(|own| own.reign_id == shown.reign_id && own.write >= shown.write)
         };
         if read.through_log || !is_serving || terms.is_first || !terms.shown.is_none_or(is_passed) {
             self.execute(Vec::new(), Terms { proof: Proof::None, ..terms }).await?;
@@ -432,7 +435,7 @@ impl<E: Engine> Run<E> {
         let period_ms = self.server.settings.clock_period.as_millis() as u64;
         let found = found.into_iter().map(|it| Found { clock_ms, period_ms, is_confirmed, ..it });
         self.server.metrics.queries.inc_by(found.len() as u64);
-        Ok(Response { found: found.collect(), mark: status.mark, ..self.response(&status) })
+        Ok(Response { found: found.collect(), mark: status.secured_mark, ..self.response(&status) })
     }
 
     /// Answers `queries` together if they need no disk. Otherwise they are divided among several

@@ -88,7 +88,7 @@ impl<E: Engine> Run<E> {
 
     /// The path of the file with which an operator ends a wait.
     pub(super) fn override_file(&self) -> String {
-        let file = self.server.config.data_dir.join(crate::disk::OVERRIDE);
+        let file = self.server.config.data_dir.join(keelhaul_catalog::OVERRIDE);
         std::path::absolute(&file).unwrap_or(file).display().to_string()
     }
 

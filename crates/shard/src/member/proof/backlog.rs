@@ -94,6 +94,12 @@ impl Backlog {
         Archived { mark: self.archived, through: applied.position.index.min(next - 1) }
     }
 
+    /// The last write that is confirmed, or has at most this index.
+    pub(super) fn last_through(&self, index: u64) -> Mark {
+        let count = self.writes.partition_point(|it| index_of(it) <= index);
+        self.writes.range(..count).next_back().and_then(|it| it.mark).unwrap_or(self.archived)
+    }
+
     /// What goes with a note that covers the writes up to `through` and has this `tail`, to a node that has
     /// had those up to `noted`. Also says how far that gets the node.
     pub(super) fn due(&self, noted: u64, through: u64, tail: &[TailWrite]) -> (Vec<Logged>, u64) {

@@ -204,6 +204,11 @@ impl Links {
         Some(name)
     }
 
+    /// The note that this node has just given is to count as none.
+    pub(super) fn discount(&mut self, name: &str) {
+        self.all.get_mut(name).into_iter().for_each(|link| link.had_note = Some(false));
+    }
+
     /// Whether a link waits for an entry that has yet to be proposed.
     pub(super) fn needs_entry(&self, end: u64) -> bool {
         self.all.values().any(|link| link.stage == Stage::Asked { at: end })

@@ -18,7 +18,9 @@ use std::time::Instant;
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::Effect;
 use keelhaul_catalog::transport::Proof;
-use keelhaul_model::note::{HISTORY_KEY, History, Mark, Note, Order, TailWrite, WitnessList};
+use keelhaul_model::note::{
+    HISTORY_KEY, History, Mark, Note, Order, Secured, TailWrite, WitnessList,
+};
 use prost::Message as _;
 use raft::eraftpb::Entry;
 
@@ -211,6 +213,12 @@ impl Prover {
     pub(super) fn mark(&self) -> Option<Mark> {
         let has_marks = self.is_open() && self.history.witnesses.is_some();
         has_marks.then(|| self.history.written_tip(self.applied.last_write))
+    }
+
+    /// Of its last write that is [secured](Self::secured). A leap may drop any later one.
+    pub(super) fn secured_mark(&self) -> Option<Mark> {
+        let secured = self.history.written(self.backlog.last_through(self.spread));
+        self.mark().map(|committed| committed.min(secured))
     }
 
     /// What an answer with this proof must wait for, if it is given as of the end of the log.
@@ -420,8 +428,10 @@ impl Prover {
             let (mark, through) =
                 (Some(tip(&self.history, self.applied.last_write)), self.noteable());
             let (depends_on, era) = (self.history.depends_on, era_of(self.applied.position.term));
-            let book = self.history.book;
-            let note = || Note { mark, tail: self.tail.clone().into(), depends_on, era, book };
+            let (book, secured) =
+                (self.history.book, Some(Secured { mark: self.secured_mark(), era }));
+            let note =
+                || Note { mark, tail: self.tail.clone().into(), depends_on, secured, era, book };
             let for_all = self.last_change.min(through);
             self.links.send(
                 lists_of(&self.history),

@@ -14,7 +14,7 @@ impl Prover {
     /// Of its last confirmed write. There is none until its reign is confirmed.
     pub(super) fn confirmed_mark(&self) -> Option<Mark> {
         let mark = self.mark().filter(|_| self.confirmed >= self.last_change)?;
-        Some(Mark { write: mark.write.min(self.confirmed), ..mark })
+        Some(self.history.written(Mark { write: mark.write.min(self.confirmed), ..mark }))
     }
 
     pub(super) fn has_tried_neighbours(&self) -> bool {

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use keelhaul_model::defect::Defect;
-use keelhaul_model::note::{Doubt, Mark, Note, NoteReply, Stop, TailWrite, Witness, WitnessList};
+use keelhaul_model::note::{
+    Doubt, Mark, Note, NoteReply, Secured, Stop, TailWrite, Witness, WitnessList,
+};
 
 use super::links::Link;
 use super::tail::{self, Signer};
@@ -118,7 +120,13 @@ impl Prover {
                     let note = reply.note.as_ref().filter(|_| self.is_scouting);
                     inquiry.notes.extend(note.map(|note| (node.clone(), note.clone())));
                 }
-                let Some(Note { mark: Some(mark), mut tail, .. }) = reply.note else { return };
+                let Some(Note { mark: Some(mark), mut tail, secured, .. }) = reply.note else {
+                    return;
+                };
+                if secured.is_some_and(|secured| self.has_leapt_past(mark, secured)) {
+                    self.links.discount(&node);
+                    return self.doubt(node, mark, wall_ms);
+                }
                 tail.retain(|write| self.signer.has_signed(mark.reign_id, write));
                 if self.check(mark, &format!("storage node {node}"), now, actions) {
                     self.hear_tail(node, mark, tail, (now, wall_ms), actions);
@@ -128,6 +136,15 @@ impl Prover {
             Heard::Echoed(round) => self.echoed = self.echoed.max(round),
             Heard::Refused | Heard::Lost => {}
         }
+    }
+
+    /// Whether it lacks `mark` only as far as a leap since that note may rightly have dropped it. The node
+    /// was then silent during that leap, and had the only note of a write that was never answered.
+    fn has_leapt_past(&self, mark: Mark, secured: Secured) -> bool {
+        let lacks = |mark: Mark| self.history.lacks(&mark, self.applied.last_write);
+        secured.era < era_of(self.applied.position.term)
+            && lacks(mark)
+            && !secured.mark.is_some_and(lacks)
     }
 
     /// Stops the shard if it lacks `mark`, and says whether it goes on.
@@ -229,15 +246,17 @@ impl Prover {
             // This leader has made a write that it does not remember, so its memory was restored.
             (None, _) => self.reopen(now, actions),
             // After a warm opening, Raft shows that the tail was never committed.
-            (Some(next), _) if next.is_cold => {
-                let doubts = &mut self.history.doubts;
-                if doubts.iter().all(|doubt| doubt.mark != Some(last)) {
-                    doubts.push(Doubt { node, mark: Some(last), found_ms });
-                    doubts.drain(..doubts.len().saturating_sub(MAX_DOUBTS));
-                    self.has_changed = true;
-                }
-            }
+            (Some(next), _) if next.is_cold => self.doubt(node, last, found_ms),
             (Some(_), _) => {}
+        }
+    }
+
+    fn doubt(&mut self, node: String, mark: Mark, found_ms: u64) {
+        let doubts = &mut self.history.doubts;
+        if doubts.iter().all(|doubt| doubt.mark != Some(mark)) {
+            doubts.push(Doubt { node, mark: Some(mark), found_ms });
+            doubts.drain(..doubts.len().saturating_sub(MAX_DOUBTS));
+            self.has_changed = true;
         }
     }
 
