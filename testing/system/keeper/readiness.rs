@@ -2,8 +2,9 @@
 
 use std::fs;
 
-use keelhaul_lab::harness::Harness;
-use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_lab::harness::{Harness, has_problem};
+use keelhaul_lab::{Cluster, skew_node, wait_until};
+use keelhaul_model::note::archive::PREFIX;
 
 fn is_ready(cluster: &Cluster, node: &str) -> bool {
     cluster.get(node, "/readyz").is_some()
@@ -18,6 +19,12 @@ fn empty(cluster: &Cluster, node: &str) {
 
 fn of_keepers(cluster: &Cluster, metric: &str) -> f64 {
     cluster.names("keeper").iter().filter_map(|it| cluster.node(it).metric(metric)).sum()
+}
+
+fn await_keepers_looks(cluster: &Cluster) {
+    let passes = || of_keepers(cluster, r#"keelhaul_keeper_passes_total{task="catch_up"}"#);
+    let earlier = passes();
+    wait_until("the keeper has looked", || passes() >= earlier + 3.0);
 }
 
 /// A cluster of three disks with one object, and the file that it was put from.
@@ -52,9 +59,7 @@ fn p1_h_an_empty_disk_is_not_ready_while_the_others_cannot_say_what_it_lacks() {
     let others = ["storage-1", "storage-2"];
     others.iter().for_each(|node| cluster.kill(node));
     empty(&cluster, "storage-0");
-    let passes = || of_keepers(&cluster, r#"keelhaul_keeper_passes_total{task="catch_up"}"#);
-    let earlier = passes();
-    wait_until("the keeper has looked", || passes() >= earlier + 3.0);
+    await_keepers_looks(&cluster);
     assert!(!is_ready(&cluster, "storage-0") && cluster.get("storage-0", "/healthz").is_some());
     wait_until("it is not healthy", || of_keepers(&cluster, "keelhaul_keeper_healthy") == 0.0);
 
@@ -85,4 +90,60 @@ fn p1_h_a_rolling_restart_ends_beside_a_dead_disk_once_that_has_been_rebuilt() {
             && status["rebuilt_nodes"] == serde_json::json!(["storage-1"])
     });
     cluster.verify();
+}
+
+#[test]
+fn p1_h_no_node_that_starts_is_ready_while_one_of_its_groups_has_a_disk_to_read_again() {
+    let cluster = Harness::start(Cluster::builder().storage(3).set("storage.scrub_rate=1kB/s"));
+    cluster.fill("too much for that rate", 20);
+    cluster.wait_healthy();
+    // It has been away for two hours.
+    cluster.kill("storage-0");
+    skew_node(&cluster, "storage-0", 2 * 3_600_000);
+    cluster.start_all();
+    cluster.restart("storage-1");
+    cluster.wait_status("only that is wrong", |status| {
+        has_problem(status, "reading all its chunks") && status["problems"][1].is_null()
+    });
+    await_keepers_looks(&cluster);
+    assert!(!is_ready(&cluster, "storage-0") && !is_ready(&cluster, "storage-1"));
+}
+
+#[test]
+fn p1_h_a_node_that_loses_its_archive_is_not_ready_until_a_snapshot_has_replaced_it() {
+    let (cluster, _) = holding_a_master();
+    for node in cluster.names("storage") {
+        let files = || {
+            let all = fs::read_dir(cluster.node(&node).data_dir).unwrap().flatten();
+            all.filter(|it| it.file_name().to_string_lossy().starts_with(PREFIX))
+                .map(|it| it.path())
+        };
+        let has_snapshot = || files().any(|it| it.extension().is_some_and(|it| it == "label"));
+        wait_until("it is ready", || is_ready(&cluster, &node) && has_snapshot());
+        // The shard cannot be read meanwhile.
+        let members = cluster.names("catalog");
+        members.iter().for_each(|member| cluster.pause(member));
+        files().for_each(|file| _ = fs::remove_file(file));
+        wait_until("it has noticed", || !is_ready(&cluster, &node));
+        members.iter().for_each(|member| cluster.resume(member));
+        wait_until("it is ready again", || is_ready(&cluster, &node));
+        assert!(has_snapshot(), "{node} is ready with no snapshot");
+    }
+    cluster.wait_healthy();
+}
+
+#[test]
+fn p1_h_no_domain_may_stop_while_gateways_could_not_do_without_it() {
+    let cluster = Harness::start(Cluster::builder().storage(5).set("keeper.dead_after=3s"));
+    cluster.fill("kept", 20);
+    for (dead, node) in (1..).zip(["storage-4", "storage-3"]) {
+        cluster.wait_status("it may stop", |status| status["may_stop_a_domain"] == true);
+        cluster.kill(node);
+        cluster
+            .wait_status("it is rebuilt", |status| status["rebuilt_nodes"][dead - 1].is_string());
+    }
+    cluster.wait_status("the dead nodes are to be removed", |status| {
+        assert_eq!(status["may_stop_a_domain"], false);
+        has_problem(status, "remove storage-3, storage-4")
+    });
 }

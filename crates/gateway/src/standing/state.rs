@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub(super) use keelhaul_model::hearing::Share;
 use keelhaul_model::limits::{LONG_LEASE, SHORT_LEASE};
 use keelhaul_model::now_ms;
 use tokio::time::Instant;
@@ -30,17 +31,6 @@ pub(super) enum Peer {
     Root,
     OtherShards,
     Storage,
-}
-
-/// How many of the storage nodes have answered, and know of no revocation that the gateway lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Share {
-    Few,
-    /// Half of the nodes, or of their domains.
-    Half,
-    /// Half of the nodes, in two domains at least.
-    HalfAndApart,
-    All,
 }
 
 /// What has come of one question.

@@ -8,14 +8,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use keelhaul_model::NodeId;
 use keelhaul_model::chunk::Status;
-use keelhaul_model::cluster::Group;
 use tokio::time::Instant;
 
 use super::Job;
 use super::watch::Observations;
-use crate::domains::Domains;
-use crate::report::{self, short};
-use crate::survey::{GroupSurvey, Survey};
+use crate::report;
+use crate::report::readiness::keep_ready;
+use crate::survey::Survey;
 use crate::{Error, Keeper};
 
 /// About as often as Prometheus asks.
@@ -38,7 +37,7 @@ impl Job for Verdict {
     }
 }
 
-/// Tells each storage node that has started when no chunk of its groups is short any more.
+/// Tells each storage node that has started, or has lost something, when it is [ready](keep_ready).
 pub(super) struct CatchUp(pub(super) Observations);
 
 impl Job for CatchUp {
@@ -48,7 +47,7 @@ impl Job for CatchUp {
         let observation = self.0.next().await;
         let mut nodes = catching_up(&observation.survey);
         if !nodes.is_empty() {
-            keep_whole(keeper, &observation.survey, observation.unsettled_groups(), &mut nodes)
+            keep_ready(keeper, &observation.survey, observation.unsettled_groups(), &mut nodes)
                 .await;
         }
         if nodes.is_empty() {
@@ -58,10 +57,11 @@ impl Job for CatchUp {
         let everything = Status { digests: true, ..Status::default() };
         let survey = Survey::take(&keeper.storage, keeper.map(), &everything).await;
         nodes = &nodes & &catching_up(&survey);
-        keep_whole(keeper, &survey, &survey.unsettled_groups(), &mut nodes).await;
+        keep_ready(keeper, &survey, &survey.unsettled_groups(), &mut nodes).await;
         let tell = nodes.into_iter().filter_map(|node| {
-            let caught_up = survey.status(node)?.incarnation;
-            Some(keeper.storage.status(node, Status { caught_up, ..Status::default() }))
+            let (caught_up, setbacks) =
+                survey.status(node).map(|it| (it.incarnation, Some(it.setbacks)))?;
+            Some(keeper.storage.status(node, Status { caught_up, setbacks, ..Status::default() }))
         });
         // One that does not hear it is still catching up at the next pass.
         join_all(tell).await;
@@ -72,24 +72,4 @@ impl Job for CatchUp {
 fn catching_up(survey: &Survey) -> BTreeSet<NodeId> {
     let nodes = survey.statuses.keys().copied();
     nodes.filter(|node| survey.status(*node).is_some_and(|it| it.is_catching_up)).collect()
-}
-
-/// Takes out of `nodes` those that have a part in a group which is short, or of which too few nodes
-/// have answered to show all its chunks.
-async fn keep_whole(
-    keeper: &Keeper,
-    survey: &Survey,
-    unsettled: &[GroupSurvey],
-    nodes: &mut BTreeSet<NodeId>,
-) {
-    fn parts(group: &Group) -> impl Iterator<Item = &NodeId> {
-        group.members.iter().chain(&group.leavers)
-    }
-    let domains = Domains::of(&survey.map);
-    for group in unsettled {
-        let is_awaited = parts(&group.group).any(|node| nodes.contains(node));
-        if is_awaited && !short::is_whole(keeper, &domains, survey, group).await {
-            parts(&group.group).for_each(|node| _ = nodes.remove(node));
-        }
-    }
 }

@@ -9,10 +9,12 @@ mod advice;
 mod agreement;
 mod capacity;
 mod client_nodes;
+mod hearing;
 mod machines;
 mod moves;
 mod obstacles;
-pub(crate) mod short;
+pub(crate) mod readiness;
+mod short;
 mod standing;
 mod storage_links;
 mod upgrade;
@@ -48,9 +50,6 @@ const AUDIT_PATIENCE: Duration = Duration::from_secs(8);
 const MAX_UNREACHED_NAMED: usize = 16;
 
 const NO_LEADER: &str = "no keeper leads, so nothing is repaired or audited";
-const FORGOTTEN_DAMAGE: &str = "it had found more damage than it could record before its restart, \
-                                or has ended no scrub within `scrub_period`, or has been away for an hour, \
-                                and is reading all its chunks again at its `scrub_rate`";
 
 /// An audit and snapshots follow every start, so a sound cluster would be called unhealthy just after it had said
 /// that it serves. So a report that lacks nothing but those waits a little for them.
@@ -107,7 +106,7 @@ async fn make_now(keeper: &Keeper) -> (Report, Vec<String>) {
     // Until the end, the problems are only those that forbid a stop.
     let harmless = take_those_of(&rebuilt, &mut problems);
     problems.extend(broken_links(keeper, &survey, &standings, &shards, &rebuilt).await);
-    problems.extend(audit_problems(&survey));
+    problems.extend(audit_problems(&survey).into_iter().chain(hearing::problem(&map, &rebuilt)));
     let short = check_chunks(keeper, &survey, &mut problems).await;
     let moves = moves::Outlook::of(&survey, &keeper.config);
     let mut changes = roster::changes_under_way(&map, moves.are_due);
@@ -246,9 +245,6 @@ fn check_nodes(
     nodes.extend(survey.map.storage_nodes.iter().map(|node| storage_report(node, survey)));
     problems
         .extend(nodes.iter().filter_map(|n| Some(format!("{}: {}", n.name, n.problem.as_ref()?))));
-    let has_forgotten = |id| survey.status(id).is_some_and(|it| it.has_forgotten_damage);
-    let forgetful = survey.map.storage_nodes.iter().filter(|node| has_forgotten(node.id));
-    problems.extend(forgetful.map(|node| format!("{}: {FORGOTTEN_DAMAGE}", node.name)));
     if !nodes.iter().any(|node| node.leads) {
         problems.push(NO_LEADER.to_owned());
     }
@@ -467,11 +463,7 @@ fn storage_report(node: &StorageNode, survey: &Survey) -> NodeReport {
             Some("it is full, since its index has taken its share of `node.memory`; give it more")
         }
         Health::Full => Some("its disk is full"),
-        Health::Failing if status.keeps_losing_chunks => {
-            Some("its disk is failing, and keeps losing chunks that were mended; replace it")
-        }
-        Health::Failing => Some("its disk is failing"),
-        Health::Good => None,
+        Health::Failing | Health::Good => status.distrust(),
     };
     let disk = Disk {
         capacity_bytes: status.capacity_bytes,

@@ -64,7 +64,7 @@ pub(super) async fn count(
 }
 
 /// Whether enough of a group's nodes have answered to show all its chunks, and none of those is short.
-pub(crate) async fn is_whole(
+pub(super) async fn is_whole(
     keeper: &Keeper,
     domains: &Domains,
     survey: &Survey,

@@ -112,28 +112,25 @@ impl StorageService {
     }
 
     async fn status(&self, request: Status) -> Result<NodeStatus, Error> {
-        if request.caught_up == self.incarnation {
-            self.node.set_catching_up(false);
-        }
         let mut digests = Vec::new();
         if request.digests {
             let skipped_ms = request.skip_from_ms..request.skip_to_ms;
             digests = self
                 .store
                 .upkeep()
-                .digests(request.columns.into_iter().collect(), skipped_ms)
+                .digests(request.columns.iter().copied().collect(), skipped_ms)
                 .await?;
         }
         let (incarnation, load) = (self.incarnation, self.metrics.load());
         let boot_id = keelhaul_node::machine::boot_id().into();
-        let status = NodeStatus {
+        let mut status = NodeStatus {
             incarnation,
-            is_catching_up: self.node.is_catching_up(),
             load,
             boot_id,
             start_obstacle: keelhaul_node::next_start::obstacle(),
             ..self.store.upkeep().status()
         };
+        self.readiness.lock().update(&request, &mut status);
         let (number, kept) = &mut *self.kept_digests.lock();
         let are_digests_changes = request.known_digests == *number && *number != 0;
         let sent = if are_digests_changes {

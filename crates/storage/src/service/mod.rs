@@ -10,6 +10,7 @@ mod live;
 mod metrics;
 mod notes;
 mod rate_limiter;
+mod readiness;
 mod rebuild;
 mod transfer;
 
@@ -83,11 +84,11 @@ pub(crate) struct StorageService {
     /// These are apart, or a small request would wait at every step for a round of everyone's
     /// encrypting and copying.
     bulk_threads: LinkThreads,
-    node: Node,
     name: String,
     store: Arc<Store>,
     latest: Mutex<Latest>,
     incarnation: u64,
+    readiness: Mutex<readiness::Readiness>,
     /// The leading keeper has these too, under the same number.
     kept_digests: Mutex<(u64, Vec<keelhaul_model::chunk::GroupDigest>)>,
     /// For finding the nodes to fetch from.
@@ -116,17 +117,15 @@ impl StorageService {
         catalog: Option<Catalog>,
         stop: &Shutdown,
     ) -> Self {
-        // It cannot tell whether its disk is new, or an old copy, or what it has missed.
-        node.set_catching_up(true);
         Self {
             small_threads: LinkThreads::new("small", stop.clone()),
             bulk_threads: LinkThreads::for_bulk("bulk", stop.clone()),
             metrics: node.register(|registry| Metrics::register(registry, &store)),
-            node: node.clone(),
             name: node.name().to_owned(),
             store,
             latest: Mutex::new(Latest::new(node.budget())),
             incarnation: rand::random(),
+            readiness: readiness::Readiness::new(node).into(),
             kept_digests: Mutex::default(),
             map: Mutex::default(),
             catalog,

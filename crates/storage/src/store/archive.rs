@@ -64,6 +64,26 @@ impl Archive {
         self.volumes.lock().values().cloned().collect()
     }
 
+    /// Whether the files of a volume that it lists have been removed or cut short.
+    pub(super) fn has_lost_any(&self, disk: &dyn Disk) -> io::Result<bool> {
+        for volume in self.volumes() {
+            if left_of(disk, &volume)?.as_ref() != Some(&volume) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Lists only what is left of each volume, and says whether that is less. Nothing may write meanwhile.
+    pub(super) fn forget_lost(&self, disk: &dyn Disk) -> io::Result<bool> {
+        let listed = self.volumes();
+        let left = listed.iter().filter_map(|volume| left_of(disk, volume).transpose());
+        let left = left.collect::<io::Result<Vec<_>>>()?;
+        let has_lost = left != listed;
+        *self.volumes.lock() = left.into_iter().map(|volume| (volume.name(), volume)).collect();
+        Ok(has_lost)
+    }
+
     /// Adds `writes` to their logs, durably, unless all logs would then take more than `room`.
     pub(super) fn file(
         &self,
@@ -154,6 +174,19 @@ impl Archive {
         }
         Ok(())
     }
+}
+
+/// A snapshot that is not whole is left without its label.
+fn left_of(disk: &dyn Disk, volume: &Volume) -> io::Result<Option<Volume>> {
+    let size = |name: &str| match disk.open(name, Mode::ReadOnly) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        file => file?.size().map(Some),
+    };
+    let name = volume.name();
+    let Some(bytes) = size(&name)?.map(|it| it.min(volume.bytes)) else { return Ok(None) };
+    let is_whole =
+        volume.label.is_some() && bytes == volume.bytes && size(&label_of(&name))? > Some(0);
+    Ok(Some(Volume { bytes, label: volume.label.clone().filter(|_| is_whole), ..*volume }))
 }
 
 /// Some of a volume, from the offset `bytes` on.

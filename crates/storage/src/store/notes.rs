@@ -204,6 +204,20 @@ impl Notes {
         self.latest.lock().shelf = rand::random();
     }
 
+    /// Disowns the shelf if somebody else has removed a volume. No snapshot may be written or removed meanwhile.
+    pub(super) fn forget_lost_volumes(&self, disk: &dyn Disk) -> io::Result<()> {
+        if let Some(files) = self.files.lock().as_mut()
+            && self.archive.forget_lost(disk)?
+        {
+            tracing::warn!(
+                "files of the catalog's archive have been removed; the keeper will replace them"
+            );
+            files.logs.clear();
+            self.disown_shelf();
+        }
+        Ok(())
+    }
+
     /// Whether somebody else has removed one of the files, or put another in its place.
     pub(super) fn is_any_gone(&self, disk: &dyn Disk) -> io::Result<bool> {
         let inodes = self.files.lock().as_ref().map(|files| files.inodes).unwrap_or_default();

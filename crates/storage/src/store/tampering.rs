@@ -7,12 +7,17 @@ use super::{Core, Error, Store, segment};
 use crate::disk::Reach;
 
 impl Store {
+    /// The archive's files do not count. The store goes on without those, and has them replaced.
     pub(crate) async fn has_lost_files(&self) -> Result<bool, Error> {
         self.blocking(|core| {
             if core.files.is_any_gone()? || core.notes.is_any_gone(&*core.files.disk)? {
                 return Ok(true);
             }
-            let alone = core.alone()?;
+            let (alone, disk) = (core.alone()?, &*core.files.disk);
+            // This first look holds up no note.
+            if core.notes.archive.has_lost_any(disk).is_ok_and(|has_lost| has_lost) {
+                core.notes.forget_lost_volumes(disk)?;
+            }
             Ok(core.is_superblock_replaced(&alone)? || core.has_lost_a_commit()?)
         })
         .await

@@ -9,7 +9,7 @@ use std::sync::Mutex;
 use keelhaul_model::level;
 use keelhaul_mux::{Budget, Usage, task};
 use keelhaul_node::process::until_misfit;
-use keelhaul_node::{Role, Shutdown};
+use keelhaul_node::{Node, Role, Shutdown};
 use tokio::runtime::Builder;
 
 use super::disk::{Device, Disk};
@@ -25,6 +25,7 @@ const PORT: u16 = 7000;
 const PROGRAM_BYTES: u64 = 4 << 20;
 
 static BUDGETS: Mutex<BTreeMap<Pid, (Budget, bool)>> = Mutex::new(BTreeMap::new());
+static NODES: Mutex<BTreeMap<Pid, Node>> = Mutex::new(BTreeMap::new());
 
 pub(super) struct Machine {
     pub(super) name: &'static str,
@@ -153,7 +154,7 @@ impl Machine {
         let Some((process, _)) = self.process.take() else { return };
         network().close_all(process);
         // Dropping it could wake the tasks of a process that is no more.
-        std::mem::forget(budgets().remove(&process));
+        std::mem::forget((budgets().remove(&process), nodes().remove(&process)));
         super::load::end_calls_of(process);
         process.kill();
     }
@@ -182,6 +183,11 @@ impl Machine {
         self.process().inspect(|process| process.skew_clock(self.skew_ms.get()));
     }
 
+    /// What a storage node's `/readyz` would say.
+    pub(super) fn is_ready(&self) -> bool {
+        self.process().is_some_and(|it| nodes().get(&it).is_some_and(|node| !node.is_catching_up()))
+    }
+
     pub(super) fn memory(&self) -> Option<Usage> {
         Some(budgets().get(&self.process()?)?.0.usage())
     }
@@ -191,6 +197,15 @@ impl Machine {
 /// it is also held against the memory that the process has really allocated.
 pub(super) fn watch_budget(budget: &Budget, covers_heap: bool) {
     budgets().insert(Pid::current(), (budget.clone(), covers_heap));
+}
+
+/// The calling process is a storage node that has begun to catch up.
+pub(super) fn watch_readiness(node: Node) {
+    nodes().insert(Pid::current(), node);
+}
+
+fn nodes() -> std::sync::MutexGuard<'static, BTreeMap<Pid, Node>> {
+    NODES.try_lock().expect("no thread blocks while it has the nodes")
 }
 
 /// For each time that a thread of `process` has run.

@@ -55,6 +55,16 @@ impl Change {
     }
 }
 
+/// What an operator may wait for before the next failure domain goes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Gate {
+    Healthy,
+    /// Every storage node's `/readyz`.
+    Ready,
+    /// It is no leave to replace a disk.
+    MayStop,
+}
+
 pub(super) struct Operator<'a> {
     world: &'a World,
     client: RefCell<Client>,
@@ -175,6 +185,31 @@ impl<'a> Operator<'a> {
         let revision = self.world.roster.borrow().revision;
         self.await_status(Check::Recovery, |it| it.healthy && it.roster_revision == revision).await;
         tracing::info!("HEALTHY");
+    }
+
+    pub(super) async fn await_gate(&self, gate: Gate) {
+        let revision = self.world.roster.borrow().revision;
+        match gate {
+            Gate::Healthy => self.await_healthy().await,
+            Gate::MayStop => {
+                let may_stop = |it: &Report| it.may_stop_a_domain && it.roster_revision == revision;
+                self.await_status(Check::Recovery, may_stop).await;
+            }
+            Gate::Ready => {
+                let (nodes, deadline) =
+                    (self.world.with_role(Some(Role::Storage)), Instant::now() + PATIENCE);
+                while let Some(node) = nodes.iter().find(|node| !node.is_ready()) {
+                    require!(
+                        Instant::now() < deadline,
+                        Check::Recovery,
+                        "{} is not ready: {:?}",
+                        node.name,
+                        self.status().await
+                    );
+                    sleep(POLL / 20).await;
+                }
+            }
+        }
     }
 
     /// Waits until the cluster is as its roster says, and then switches off the servers that have left.

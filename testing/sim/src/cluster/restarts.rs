@@ -1,6 +1,6 @@
 //! Histories of nothing but restarts, on disks that are kept, wiped or old.
 //!
-//! Restarts in turn must cost no pass over the catalog. Restarts that come too close together lose
+//! Restarts in turn, by any of the gates, must cost no pass over the catalog. Restarts that come too close together lose
 //! objects, and the report must then name each of them, and never be healthy meanwhile.
 
 use std::collections::BTreeSet;
@@ -18,7 +18,7 @@ use super::faults::{self, Kind};
 use super::load::{self, AtRisk, Upload};
 use super::machine::Machine;
 use super::network::network;
-use super::operator::{Change, Operator, POLL};
+use super::operator::{Change, Gate, Operator, POLL};
 use super::trace::URGENT_PASS;
 use super::verdict::{Check, count, counted, require};
 use super::world::World;
@@ -76,8 +76,9 @@ impl Scenes<'_> {
             self.apply().await;
         }
         for node in world.with_role(Some(Role::Storage)) {
-            operator.await_healthy().await;
-            tracing::info!("TURN of {}", node.name);
+            let gate = kernel::pick(&[Gate::Healthy, Gate::Ready, Gate::Ready, Gate::MayStop]);
+            operator.await_gate(gate).await;
+            tracing::info!("TURN of {}, by {gate:?}", node.name);
             faults::remember_disks(world);
             let roles = [Role::Keeper, Role::Gateway, Role::Catalog];
             let roles = roles.into_iter().filter(|_| kernel::chance(0.4));
@@ -88,7 +89,7 @@ impl Scenes<'_> {
                 sleep(POLL.mul_f64(kernel::fraction().powi(4))).await;
                 let stop = kernel::pick(&[Machine::kill, Machine::cut_power]);
                 let swap = async {
-                    if kernel::chance(0.6) {
+                    if gate != Gate::MayStop && kernel::chance(0.8) {
                         lose_disk(&node);
                     }
                     sleep(POLL.mul_f64(2.0 * kernel::fraction())).await;

@@ -15,7 +15,7 @@ use keelhaul_storage::Storage;
 
 use super::credentials::Credentials;
 use super::disk::Disk;
-use super::machine::{Machine, watch_budget};
+use super::machine::{Machine, watch_budget, watch_readiness};
 use super::plan::Settings;
 
 pub(super) const CLUSTER_ID: &str = "simulated";
@@ -132,6 +132,8 @@ impl Server {
             (Self::Storage(config, tuning), Some(Disk::Storage(disk))) => {
                 let node = start_node(&config.node, Role::Storage).await?;
                 let catalog = connect(&config.catalog, &node);
+                node.set_catching_up(true);
+                watch_readiness(node.clone());
                 let storage = Storage::start_on(config, node, Arc::new(disk), tuning).await?;
                 storage.serve_with(&catalog, stop).await;
             }
