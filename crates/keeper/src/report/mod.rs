@@ -106,7 +106,8 @@ async fn make_now(keeper: &Keeper) -> (Report, Vec<String>) {
     // Until the end, the problems are only those that forbid a stop.
     let harmless = take_those_of(&rebuilt, &mut problems);
     problems.extend(broken_links(keeper, &survey, &standings, &shards, &rebuilt).await);
-    problems.extend(audit_problems(&survey).into_iter().chain(hearing::problem(&map, &rebuilt)));
+    problems.extend(hearing::problem(&map, &rebuilt));
+    problems.extend(audit_problems(&survey));
     let short = check_chunks(keeper, &survey, &mut problems).await;
     let moves = moves::Outlook::of(&survey, &keeper.config);
     let mut changes = roster::changes_under_way(&map, moves.are_due);
