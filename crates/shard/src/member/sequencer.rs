@@ -120,13 +120,7 @@ impl<C> Sequencer<C> {
         let Inputs { settings, store, index, now, wall_ms, is_full, may_tick, is_warm, .. } =
             *inputs;
         if let Some(payload) = self.prover.next_entry(is_warm, now, wall_ms)? {
-            for effect in payload.clone().into_effects() {
-                self.overlay.record(index, &effect?);
-            }
-            let is_tick = payload.clock_ms.is_some();
-            self.clock_ms = payload.clock_ms.unwrap_or(self.clock_ms);
-            self.next_tick.take_if(|_| is_tick);
-            self.in_flight.push_back(Proposal { index, is_tick, answers: Vec::new() });
+            self.take_provers_entry(index, &payload)?;
             return Ok(Some(payload));
         }
         let is_open = self.prover.is_open();
@@ -194,6 +188,17 @@ impl<C> Sequencer<C> {
         }
         self.in_flight.push_back(Proposal { index, is_tick, answers });
         Ok(Some(payload))
+    }
+
+    fn take_provers_entry(&mut self, index: u64, payload: &Payload) -> Result<(), DiskError> {
+        for effect in payload.clone().into_effects() {
+            self.overlay.record(index, &effect?);
+        }
+        let is_tick = payload.clock_ms.is_some();
+        self.clock_ms = payload.clock_ms.unwrap_or(self.clock_ms);
+        self.next_tick.take_if(|_| is_tick);
+        self.in_flight.push_back(Proposal { index, is_tick, answers: Vec::new() });
+        Ok(())
     }
 
     /// Gives the data of the entry that has just been evaluated.

@@ -73,7 +73,7 @@ pub(super) enum ClientEvent {
     Begin(usize, CallId),
     Arrival(CallId),
     /// A member that has taken this status, in this run, gets round to reading its store.
-    LookUp(CallId, u64, Status),
+    LookUp(CallId, u64, Box<Status>),
     Question(CallId, Seat),
 }
 
@@ -105,7 +105,7 @@ impl World {
             }
             ClientEvent::Begin(..) => {}
             ClientEvent::Arrival(call) => self.serve(call),
-            ClientEvent::LookUp(call, run, status) => self.look_up(call, run, status)?,
+            ClientEvent::LookUp(call, run, status) => self.look_up(call, run, *status)?,
             ClientEvent::Question(call, seat) => self.answer_question(call, seat)?,
         }
         Ok(())
@@ -244,7 +244,7 @@ impl World {
         }
         let delay =
             self.travel_time() + self.members[seat].reads_wait_until.saturating_sub(self.now);
-        self.schedule(delay, Event::Client(ClientEvent::LookUp(call, run, status)));
+        self.schedule(delay, Event::Client(ClientEvent::LookUp(call, run, status.into())));
     }
 
     fn look_up(&mut self, call: CallId, run: u64, status: Status) -> Verdict {
