@@ -18,8 +18,10 @@
 
 ### Clients and the S3 front
 
+- [A job is its warden's descendants, and any error spoils all of it](a-job-is-its-wardens-descendants.md). Namespaces would have needed a second way for ordinary users.
 - [A front caches a bucket's settings for 500 ms, and a change waits that long](bucket-settings.md). So no front has to be told of a change.
 - [A copy chooses an alias for its version as it begins](copy-aliases.md). A long copy's answer must leave before its version has a number.
+- [An alias has a date, and the commit spends it](dated-aliases.md). A rule cannot scan, so it remembers recent aliases and refuses old ones.
 - [A front says that it is stopping before it stops](draining-a-front.md). A restart of a front ended live encoders.
 - [The S3 front escapes the ETags that other clients have stored](escaping-etags.md). One odd ETag had spoiled the listing of a whole bucket.
 - [The S3 front sends an ETag at the end of the body, and the catalog tests it](etags-at-the-commit.md). The front then keeps no state.
@@ -33,6 +35,7 @@
 - [`cp` dies at once on Ctrl-C, unless it has files to remove](interrupting-cp.md). A signal handler could save half of a piped upload.
 - [A lifecycle rule is in force only while both its bucket and the cluster map have it](lifecycle-rules.md). In the map alone, they could outlive their bucket.
 - [Large S3 bodies are hashed together, beside their sending](md5-in-lanes.md). MD5 was 30% of a put.
+- [`mount` is read-only, because no close can tell that a file is finished](mount-is-read-only.md). A writer that fails closes its file just as one that is done.
 - [`object_store`'s ETag is the version](object-store-etags.md). A version never comes back, as a hash of the bytes can.
 - [A URL for a prefix carries an HMAC in its path](prefix-urls.md). A presigned URL covers only one name.
 - [Python's own thread drives each operation of the Python client](python.md). No thread of the library then needs the interpreter's lock.
@@ -45,6 +48,7 @@
 - [`sync` compares checksums, and not times](sync-checksums.md). Times would be faster, but can miss an edit for ever.
 - [A downloaded file is synced before it is renamed into place](syncing-downloads.md). A power cut could leave an empty file.
 - [A ticket for each call of AWS's SDK for C++](tickets.md). A resend and a forked process send the same bytes, until the front speaks first.
+- [A write of the SDK for C++ that is not redirected goes by its second](twins.md). What cannot be redirected cannot be told from its resend.
 
 ### Failure, repair and collection
 
@@ -136,6 +140,7 @@
 - [The credit policy has no I/O and no clock](credit-policy-core.md). It can then be tested on a simulated clock.
 - [Credit is counted in blocks, and each is backed by a page of memory](credit.md). Counting bytes needed three more rules, for tiny frames and tiny windows.
 - [A transfer whose bytes are moving is never failed, and a connection is not blamed for its own queue](moving-transfers.md). On a slow link, a connection's own queue looked like a fault.
+- [A client's operation has one clock, which runs only while it waits for a gateway](one-clock.md). A deadline that always ran needed an excuse for each kind of wait.
 - [At every shared resource, the tenant that holds least goes next](one-fair-queue.md). A round robin gave more to tenants with large requests.
 - [A small upload is sent on its connection's credit](opening-allowance.md). Carrying it inside the opening frame would hold up the frames behind it.
 - [Under overload, new work is refused before anything is written](overload.md). A burst of 12 s had stopped puts for 67 s.
@@ -245,6 +250,7 @@
 - [Release 0.2.0 met its aims of safety, and missed most of those of speed](targets-of-0.2.0.md). The targets of 0.2.0 beside what was measured.
 - [The tests run side by side, apart from the fault suite](test-time.md). Most of them wait, and the fault suite computes.
 - [Tests also cover operators, hostile clients and the health report](testing-beyond-faults.md). Three audits that only broke machines had missed twelve faults.
+- [Each open bug has a test, and those run alone](tests-of-open-bugs.md). One expected failure for each kind of open bug, in a stage of its own.
 - [Most tests that failed by chance had not set their scene](tests-that-failed-by-chance.md). Overloaded cores bring out a test's hidden assumptions.
 - [The farm was run once, at the load that its network could carry](the-large-run.md). It stayed correct through twelve faults, and our short runs had counted bytes that never left the clients.
 - [A month is run as ten turnovers of very small disks](the-month.md). No run had kept full disks turning over through faults.
@@ -265,10 +271,12 @@
 - [A shard grows from three members to five by changing over at once](growing-a-shard.md). From three members to five with no stop.
 - [Each commit counts its bucket's usage, and indexes by time what a rule covers](index-by-time.md). Expiry would have rested for 53 days.
 - [A leader is replaced when it fails a trial that another member passes](leaders-on-trial.md). Judge a leader by what its callers get, and tell load from a fault by a call that skips the queue.
+- [A leap needs proof that holds without any one domain](leap-needs-proof-without-any-one-domain.md). Two machines of three wait for an operator after a power cut.
 - [Every wait is counted by the shard's own clock](logical-clock.md). Wrong wall clocks could have a delete applied twice.
 - [The cluster map is kept in pages, and followed by its changes](map-in-pages.md). A change of the map costs what it changes.
 - [A key range moves as files and a log of changes](moves-by-files.md). Copying row by row would have taken hours.
 - [A caller names the shard that it wants when it connects](naming-the-shard.md). An address can pass to another shard.
+- [No recovery is resumed](no-recovery-is-resumed.md). Going on with an earlier run had skipped the plan, and loaded old salvages.
 - [A commit is resent by one loop](one-commit-loop.md). Four nested loops hid which state outlived which retry.
 - [The cluster map has three parts, and one encoding](parts-of-the-map.md). Parts in the code need not be parts on the disk.
 - [A range of keys is copied while it is written, and no process locks the move](range-moves.md). Pausing writes for the whole copy took 11 s for 100,000 objects.
@@ -280,6 +288,7 @@
 - [A restore writes the catalog's records anew, and holds back collection](restore.md). An image of its files would repeat versions, and have later uploads deleted.
 - [The catalog's rules run in the shard](rules-in-the-shard.md). Gateways that ran them raced for popular names.
 - [A catalog member trusts RocksDB and raft-engine only for checksums and recovery](shard-libraries.md). We guard against six traps in them.
+- [Each tenant has a share of the root shard](shares-of-the-root.md). Limits on each kind of row multiplied to no limit at all.
 - [Most writes' results are kept for 15 minutes, and not for a day](short-lived-receipts.md). A day of them would have been 1.2 billion keys.
 - [Gateways skip the refused dates that are still to come](skipping-dates.md). After clocks had been ahead, writes were refused when that time really came.
 - [A catalog leader that is slow hands over to a faster member](slow-leader.md). Raft replaces only a leader that is silent.
@@ -310,14 +319,18 @@
 
 - [An abandoned S3 request made a closed bucket public](bugs/abandoned-s3-change-publishes-a-bucket.md).
 - [A stranger at a metrics port could take all of a node's memory](bugs/abandoned-scrapes-fill-memory.md).
+- [An access log stored any bytes, past any quota](bugs/access-log-has-no-bound.md).
 - [The access log hid requests, and showed no gap](bugs/access-log-hid-requests.md).
 - [Transfers outlasted their URL, and strangers displaced signed clients](bugs/access-outlasts-a-url.md).
+- [Revoking an altered copy of a token undid its revocation](bugs/altered-token-undoes-its-revocation.md).
+- [Several changes of settings together were logged as a read](bugs/change-of-settings-logged-as-a-read.md).
 - [A change of a bucket's settings stayed half made, or undid a later one](bugs/change-of-settings-was-left-half-made.md).
 - [Resting uploads were given up under a short `abandon_after`](bugs/checkpoints-outlast-a-short-abandon-after.md).
 - [A completion that lost to an abort was told that parts were missing](bugs/completion-is-told-of-missing-parts-after-an-abort.md).
 - [A completion kept the memory for its parts through its commit](bugs/completion-keeps-memory-through-its-commit.md).
 - [A condition on a multipart upload was ignored](bugs/condition-on-multipart-upload-ignored.md).
 - [An S3 copy onto itself erased tags, or cut a newer put short](bugs/copy-onto-itself-undoes-a-write.md).
+- [AWS's CRT client could not download an empty object](bugs/crt-cannot-download-an-empty-object.md).
 - [The retry of a saved copy by AWS's CRT client got `NoSuchKey`](bugs/crt-retry-of-a-saved-copy-gets-404.md).
 - [AWS's CRT client could not upload in parts with a condition or a checksum](bugs/crt-upload-in-parts-is-refused.md).
 - [A gateway that was cut off took a revoked token for ever](bugs/cut-off-gateway-took-a-revoked-token.md).
@@ -328,8 +341,10 @@
 - [Requests that a draining gateway refused were not in the access log](bugs/draining-gateway-hides-its-refusals.md).
 - [The early 200 of a long copy hid its failure, and its version id](bugs/early-answer-to-a-copy-misleads.md).
 - [Encoders got short or mixed films, and other wrong answers of the front](bugs/encoders-get-short-or-mixed-films.md).
+- [An S3 error had a name's control characters](bugs/error-has-control-characters.md).
 - [Fast monotonic clocks made an expiry rule delete early](bugs/fast-clocks-expire-an-object-early.md).
 - [Fast monotonic clocks on most members forgot a chosen key early](bugs/fast-clocks-forget-a-chosen-key.md).
+- [A front with a fast clock shortened the retention of a presigned PUT](bugs/fast-front-shortens-a-urls-retention.md).
 - [Behind HAProxy, ffmpeg lost its last puts](bugs/ffmpeg-behind-haproxy-loses-its-last-puts.md).
 - [ffmpeg exits with 0 though its puts are refused (open in part)](bugs/ffmpeg-exits-with-0-though-refused.md).
 - [Over HTTPS, ffmpeg lost segments and exited with 0](bugs/ffmpeg-over-https-loses-segments.md).
@@ -337,6 +352,7 @@
 - [Followers got nothing for a minute, though their writer flushed](bugs/followers-stall-beside-a-sound-upload.md).
 - [A forged signature took the S3 front's shared memory](bugs/forged-signature-takes-shared-memory.md).
 - [A forked pyarrow job's move was given another job's copy, and lost its file](bugs/forked-job-gets-another-jobs-copy.md).
+- [A forked job with another `User-Agent` was confirmed, and not applied](bugs/forked-job-under-another-name-is-not-applied.md).
 - [Forked pyarrow jobs got 500 with no fault](bugs/forked-jobs-of-the-sdk-for-cpp-get-500.md).
 - [A forked worker's S3 write was answered from another's receipt](bugs/forked-workers-share-invocation-ids.md).
 - [The front asked for memory after a write, and one key could hold every connection](bugs/front-asks-for-more-after-admission.md).
@@ -353,6 +369,7 @@
 - [A gateway that lacked a shard kept its transfers, and ignored quotas](bugs/gateway-that-lacks-a-shard-keeps-its-transfers.md).
 - [A gateway that slept while the root moved never found it](bugs/gateway-that-slept-never-finds-the-root.md).
 - [A gateway's resident memory passed its budget](bugs/gateways-program-is-outside-its-budget.md).
+- [The shipped HAProxy config refused segments while the last front was late](bugs/haproxy-refuses-puts-while-a-front-is-late.md).
 - [Honest chunked uploads deadlocked in the S3 front](bugs/honest-chunked-uploads-deadlock.md).
 - [A hung live upload hid its saved replacement](bugs/hung-live-upload-hides-its-saved-replacement.md).
 - [Several S3 writes ignored their `Idempotency-Key`](bugs/idempotency-key-not-honoured.md).
@@ -376,23 +393,31 @@
 - [A gateway of 64 MiB carried less than one of 63](bugs/more-memory-carries-less.md).
 - [A gateway that is being added took a token that had just been revoked](bugs/new-gateway-takes-a-revoked-token.md).
 - [New storage nodes that were not up yet stopped all writes](bugs/nodes-that-never-came-stop-all-writes.md).
+- [One tenant could fill the root shard, even with a token that only reads](bugs/one-tenant-fills-the-root.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
+- [One tenant took all the map's room for access logs](bugs/one-tenant-takes-the-room-for-logs.md).
 - [A download lost its version at a gateway that lacked its shard](bugs/only-gateway-cannot-renew-a-version.md).
 - [A PUT that a later one overtook got 200, and was never stored](bugs/overtaken-put-is-confirmed.md).
 - [Overtaken uploads froze a gateway for all tenants](bugs/overtaken-uploads-freeze-a-gateway.md).
+- [A reader that paused near the end of a download lost the end](bugs/paused-reader-loses-the-end.md).
 - [A body that failed its digest was saved](bugs/payload-hash-not-checked.md).
+- [A token for one prefix read other names from a place](bugs/place-shows-names.md).
 - [A policy with CR LF came back as text that was not JSON](bugs/policy-with-crlf-comes-back-corrupt.md).
 - [The repeat of a private put was saved in a public bucket](bugs/private-put-is-saved-as-public.md).
+- [nginx sent a put of pyarrow's again, and it undid a newer one](bugs/proxy-resends-a-put-of-the-sdk-for-cpp.md).
+- [A key could get a public object, and not copy it](bugs/public-object-cannot-be-copied.md).
 - [A PUT whose outcome was unknown replaced the next one through its URL](bugs/put-in-doubt-replaces-a-later-one.md).
 - [A queue of status calls took over a minute](bugs/queued-status-calls-take-minutes.md).
 - [At a quota, the retry of a saved write by AWS's SDK for C++ got 403](bugs/quota-refuses-the-marks-of-the-sdk-for-cpp.md).
 - [AWS's SDKs for Java, JavaScript and Go were answered wrongly](bugs/real-s3-clients-misread-the-front.md).
+- [A ticket's redirect failed pyarrow's puts, and its old release's deletes](bugs/redirect-fails-puts-of-the-sdk-for-cpp.md).
 - [An S3 request that was refused had taken effect](bugs/refused-request-takes-effect.md).
 - [Refused S3 requests were logged as `ok`](bugs/refused-s3-request-is-logged-as-ok.md).
 - [A gateway that was removed while it was cut off missed revocations](bugs/removed-gateway-misses-a-revocation.md).
 - [A repeated copy passed its quota](bugs/repeated-copy-passes-its-quota.md).
 - [The repeat of an S3 part could lack its checksum](bugs/repeated-part-lacks-its-checksum.md).
 - [One forged S3 request allocated over a gigabyte](bugs/repeated-signed-header-takes-a-gigabyte.md).
+- [`cluster restart` cut a moving download](bugs/restart-cuts-a-download.md).
 - [A resting live upload failed in an outage of storage](bugs/resting-live-upload-dies-in-a-storage-outage.md).
 - [Thousands of resting live uploads delayed another's flush](bugs/resting-live-uploads-delay-a-flush.md).
 - [An SDK's retry of a change of settings undid a newer change](bugs/retried-change-of-settings-is-applied-again.md).
@@ -400,8 +425,10 @@
 - [After a large put was damaged, its retry with the same key was refused](bugs/retry-after-bad-digest-refused.md).
 - [A retry by AWS's SDK for C++ made a deleted bucket again, or published a private one](bugs/retry-of-the-sdk-for-cpp-changes-a-bucket-again.md).
 - [A retry by AWS's SDK for C++ was applied again](bugs/retry-of-the-sdk-for-cpp-is-applied-again.md).
+- [A lone job's retry got 500 from a front that had paused](bugs/retry-races-its-own-first-attempt.md).
 - [An SDK's retry got 500 for a missing bucket](bugs/retry-to-a-missing-bucket-gets-500.md).
 - [`presign --revoke` succeeded, and the URL still worked](bugs/revoke-succeeds-and-url-lives.md).
+- [A revoked token still changed settings](bugs/revoked-token-changes-settings.md).
 - [A revoked token still worked at a gateway that was cut off from the root shard](bugs/revoked-token-works-at-a-cut-off-gateway.md).
 - [A revoked URL went on feeding followers, and following](bugs/revoked-url-stays-live.md).
 - [A URL's checksum and a form's type let too much through](bugs/s3-guards-let-too-much-through.md).
@@ -414,6 +441,7 @@
 - [An SDK's own retry undid a newer write](bugs/sdk-retry-is-applied-twice.md).
 - [One gateway's slow clock made new writes fail](bugs/slow-gateway-clock-refuses-writes.md).
 - [After a restore, clocks decided which writes were refused](bugs/slow-gateway-refuses-writes-after-a-restore.md).
+- [An expired token worked again at a machine whose clock was slow](bugs/slow-machine-takes-an-expired-token.md).
 - [A small body that arrived in parts went to the spinning disks](bugs/small-body-in-parts-goes-to-spinning-disks.md). An open chunk's class of disk follows the declared size.
 - [A nearly full gateway answered small downloads too early, and they ended as busy](bugs/small-download-is-answered-too-early.md).
 - [Small downloads kept their pages with no credit](bugs/small-downloads-keep-pages-without-credit.md).
@@ -422,6 +450,7 @@
 - [A stolen owner's token outlived its revocation, through S3](bugs/stolen-token-outlives-revocation-through-s3.md).
 - [A stranger could make the S3 front hold gigabytes](bugs/stranger-exhausts-front-memory.md).
 - [A stranger could ask a gateway which nodes it could not reach](bugs/strangers-can-question-a-gateway.md).
+- [Over TLS 1.2, a download was cut after 256 GiB](bugs/tls-1-2-download-is-cut.md).
 - [Credit that was never given back starved its own tenant](bugs/unanswered-take-backs-starve-their-own-tenant.md).
 - [One slow commit made an undo of a whole bucket fail](bugs/undo-is-refused-after-a-slow-commit.md).
 - [Downloads on sockets that were never read starved their own tenant](bugs/unread-sockets-starve-their-own-tenant.md).
@@ -439,6 +468,7 @@
 
 ### In the catalog
 
+- [A URL for a copy's id had no grace time](bugs/alias-has-no-grace.md).
 - [A backup forgot the key of a put whose object changed meanwhile](bugs/backup-forgets-the-key-of-a-changing-object.md).
 - [A backup forgot the keys that made and deleted buckets](bugs/backup-forgets-the-keys-of-buckets.md).
 - [One member's bad sector stopped the shard's clock](bugs/bad-sector-stops-the-shards-clock.md).
@@ -465,9 +495,12 @@
 - [A full shard stayed full after its keys had left](bugs/full-shard-stays-full.md).
 - [A gateway that missed a restore confirmed puts into a bucket that was gone](bugs/gateway-that-missed-a-restore-loses-writes.md).
 - [A write's retention, condition and count of parts were checked outside its commit](bugs/guards-of-a-write-were-outside-its-commit.md).
+- [The status was healthy while a leader's disk hung](bugs/healthy-beside-a-leader-whose-disk-hangs.md).
 - [The cluster was healthy while a member was too slow to vote](bugs/healthy-while-a-member-is-too-slow-to-vote.md).
 - [The cluster was healthy while two members could not reach each other](bugs/healthy-while-two-members-cannot-meet.md).
+- [A set that changed nothing passed for an undo](bugs/idle-set-passes-for-an-undo.md).
 - [The keeper deleted saved bytes on the word of an old shard](bugs/keeper-collects-by-an-old-shard.md).
+- [A member that was killed as its shard grew forgot its creation](bugs/kill-during-growth-loses-the-marks.md).
 - [Large successions stopped all collection](bugs/large-successions-stop-collection.md).
 - [A late repeat of a restore's batch undid part of a later one](bugs/late-batch-of-a-restore-undoes-a-later-one.md).
 - [A delayed change of settings locked a later bucket of the name](bugs/late-change-locks-a-later-bucket.md).
@@ -475,10 +508,12 @@
 - [A leader that was cut off from storage kept handing over to a hung member](bugs/leader-hands-over-to-a-hung-member.md).
 - [A leader whose disk had failed once could stay silent for good](bugs/leader-never-reopens-its-files.md).
 - [A leader whose disk answered no reads kept the lead](bugs/leader-whose-reads-hang-keeps-the-lead.md).
+- [A bare majority lost confirmed writes beside one machine on old disks](bugs/leap-trusts-a-machine-that-went-back.md).
 - [A bucket that the root had lost passed to another tenant](bugs/lost-bucket-passes-to-another-tenant.md).
 - [A recovery that loses a delete lists the object again, with no bytes](bugs/lost-delete-comes-back-with-no-bytes.md).
 - [A catalog member held more than its budget and its cache](bugs/member-outgrows-its-budget.md).
 - [A member that was restored with its memory voted with an old log](bugs/member-restored-with-its-memory-votes.md).
+- [A member that half answered kept a sound majority from serving](bugs/member-that-half-answers-bars-a-leap.md).
 - [Two sound members of three elected nobody](bugs/member-that-is-catching-up-withholds-its-vote.md).
 - [A catalog member's cache was outside its budget](bugs/members-cache-is-outside-its-budget.md).
 - [A catalog member's program and indexes were outside its budget](bugs/members-program-is-outside-its-budget.md).
@@ -510,16 +545,21 @@
 - [After the override two cluster maps had one epoch](bugs/override-forks-the-cluster-map.md).
 - [One paused storage node shut new callers out of a shard](bugs/paused-witness-shuts-new-callers-out.md).
 - [A recovery's plan called the root whole though it had forgotten a shard](bugs/plan-keeps-a-root-that-forgot-a-shard.md). The plan went only by notes that were equally old.
+- [A put that followed a delete could get 304 for other bytes](bugs/put-after-a-delete-gets-304.md).
 - [A put that waited to be sent was confirmed in a bucket that an override had lost](bugs/queued-write-crosses-an-era.md).
 - [A range move took a catalog member past its budget](bugs/range-move-outgrows-a-members-budget.md).
 - [A recovery's plan said that a new shard may lack confirmed writes](bugs/recover-doubts-a-shard-that-is-new.md).
+- [`recover` went on with an earlier run that it had not checked](bugs/recover-goes-on-with-an-earlier-run.md).
 - [`recover` mistook former members for present ones](bugs/recover-mistakes-former-members.md).
+- [The documented way to salvage an earlier generation's folders salvaged nothing from them](bugs/recover-passes-over-an-earlier-generation.md).
+- [`recover` took a node that could not start for one that has nothing](bugs/recover-takes-silence-for-nothing.md).
 - [A recovery that loses an overwrite left neither version](bugs/recovery-leaves-neither-version.md).
 - [A restore forgot nodes that still drained, and a recovery waited for abandoned ones](bugs/recovery-mistakes-which-storage-nodes-count.md).
 - [A member whose store took half of its disk could not come back](bugs/refill-needs-room-for-two-stores.md).
 - [Under steady load a refill never ended](bugs/refill-never-ends-under-load.md).
 - [A bucket's record forgot a refusal whose stamp was zero](bugs/refusal-at-time-zero-is-forgotten.md).
 - [A change of settings was answered "no effect" after its commit](bugs/refused-settings-change-takes-effect.md).
+- [A multipart upload whose retention was refused ended as unknown](bugs/refused-upload-ends-as-unknown.md).
 - [A member whose files were removed stayed healthy](bugs/removed-log-file-stays-healthy.md).
 - [The repeat of a saved write failed once its bucket was deleted](bugs/replay-after-bucket-delete-fails.md).
 - [A restore or a recovery forgot keys, so that repeats were applied again](bugs/restore-forgets-keys.md).
@@ -527,6 +567,7 @@
 - [A restore left lost objects that nobody could delete](bugs/restore-leaves-records-with-no-bucket.md).
 - [A restore could go on setting one guard for ever](bugs/restore-never-ends-if-answers-are-lost.md).
 - [A restore replaced whole shards unasked, and saved nothing of them](bugs/restore-saves-nothing-without-a-root.md).
+- [A restore kept a large object whose chunks were gone, and dropped its later version](bugs/restore-takes-a-manifest-for-its-object.md).
 - [A restore revived revoked access, lifted locks, and published private objects](bugs/restore-widens-access.md).
 - [A restore with a slow clock let a retry apply twice](bugs/restore-with-a-slow-clock.md).
 - [A member that was restored with its memory made a leader warm](bugs/restored-member-makes-a-warm-leader.md).
@@ -535,6 +576,7 @@
 - [A rival hid a live upload from new followers](bugs/rival-hides-a-live-upload.md). A dead upload and a resting one look the same until they are asked.
 - [A rolled-back leader overwrote the only copy of saved writes](bugs/rolled-back-leader-overwrites-the-only-copy.md).
 - [A root that was created a second time answered as an empty cluster](bugs/root-created-again-answers-as-empty.md).
+- [A large salvage could leave a shard on one disk](bugs/salvage-on-one-disk.md).
 - [A second restore lifted locks and retentions](bugs/second-restore-lifts-a-lock.md).
 - [`keelhaul serve` silently lost the end of its log](bugs/serve-loses-the-end-of-its-log.md).
 - [Sets passed a quota without bound](bugs/set-passed-a-quota.md).
@@ -547,6 +589,8 @@
 - [A shard of three was down with one member dead and one crashed](bugs/three-down-after-one-crash.md).
 - [A shard of three was down with one member dead and one restarted](bugs/three-down-after-one-restart.md).
 - [Two bad disks of five lost writes](bugs/two-bad-disks-of-five.md).
+- [Two versions of a name got one version id](bugs/two-versions-get-one-id.md).
+- [The mark of a write that was never answered stopped a shard after a leap](bugs/unanswered-write-stops-a-shard-after-a-leap.md).
 - [A keeper's lease hid the cluster map, and the gateways stopped](bugs/unsecured-lease-hides-the-map.md).
 - [A version forgot its earlier numbers, and when it was not current](bugs/version-forgot-its-past.md).
 - [A version that had been read vanished in a rollback](bugs/version-that-was-read-vanishes.md).
@@ -562,11 +606,14 @@
 - [Mirrors of a busy source kept a far operator from revoking a URL](bugs/busy-mirrors-starve-a-revocation.md).
 - [Copies, large uploads and Go calls did not keep to their timeouts](bugs/calls-outlast-or-waste-their-timeouts.md).
 - [An upload that caught up on a slow link could time out while it moved](bugs/catching-up-is-partly-charged.md).
+- [A reader of the Go CDK lost its version at its end](bugs/cdk-reader-loses-its-version-at-its-end.md).
 - [A change gave up waiting when one request for the status timed out](bugs/change-gives-up-on-one-late-status.md).
 - [A client read its token from another folder, and Go never read a new authority](bugs/client-reads-its-files-from-another-folder.md).
 - [A client stayed with a gateway that had lost a shard](bugs/client-stays-with-a-gateway-that-lost-a-shard.md).
 - [No client left a gateway that was already slow when it was dialled](bugs/clients-stay-on-a-gateway-that-was-slow-when-dialled.md).
+- [A writer's `exec` could hang for good on some kernels](bugs/close-waits-for-its-own-exec.md).
 - [A restore that began closed revived a revoked URL](bugs/closed-restore-revives-a-revoked-url.md).
+- [`cluster up` said nothing for three minutes when every disk of the catalog was lost](bugs/cluster-up-is-silent-without-the-roots-disks.md).
 - [`cluster up` waited for a root that waited for nodes which it had not started](bugs/cluster-up-waits-for-nodes-it-has-not-started.md). A new wait can close a circle with an old one.
 - [The command's download changed a file's owner](bugs/command-download-changes-the-owner.md).
 - [A client command panicked if its standard error could not be written](bugs/command-panics-when-it-cannot-complain.md).
@@ -584,8 +631,10 @@
 - [A delete that was reported as a definite failure took effect later](bugs/delete-reported-as-failed-takes-effect.md).
 - [A deleted name returned at a mirror's destination](bugs/deleted-name-returns-at-a-mirrors-destination.md).
 - [A folder's marker at the destination stopped a mirror with `--delete`](bugs/destinations-folder-marker-stops-a-mirror.md).
+- [A download put another one's unfinished draft in place](bugs/download-puts-another-draft-in-place.md).
 - [A download refused `/dev/fd/3`, and a folder that was typed in another case](bugs/download-refuses-places-that-were-typed.md).
 - [A download to `/dev/stdout` replaced the file behind it, and then the link](bugs/download-replaces-dev-stdout.md).
+- [Downloads that only waited their turn timed out](bugs/downloads-that-wait-their-turn-time-out.md).
 - [`mv` and `sync --delete` lost files on a drive that ignores case](bugs/drive-that-ignores-case-loses-files.md).
 - [An edit that kept a file's time was saved torn, and `mv` removed the file](bugs/edit-that-keeps-the-mtime-is-lost-by-mv.md).
 - [An upload missed an edit that moved none of its file's times](bugs/edit-that-moves-no-time-is-saved-torn.md).
@@ -624,6 +673,7 @@
 - [A transaction saved a failed step's Arrow stream](bugs/fsspec-transaction-saves-a-dropped-arrow-stream.md).
 - [An fsspec transaction saved some writes at once, and others over them](bugs/fsspec-transaction-saves-some-writes-at-once.md).
 - [An fsspec write went on after its call had ended](bugs/fsspec-write-outlasts-its-call.md).
+- [A get of 32 MiB or more gave up its slot, and with it its version](bugs/get-in-ranges-gives-up-its-version.md).
 - [One call of `get_ranges` gave bytes of two versions](bugs/get-ranges-mixes-two-versions.md).
 - [Giving up a dead node also gave up what other nodes' true disks had](bugs/give-up-covers-old-copies-of-other-disks.md).
 - [The Go CDK's `Open` took an error for an absence](bugs/go-cdk-open-takes-an-error-for-an-absence.md).
@@ -635,15 +685,25 @@
 - [Go's paused follow asked again for an object of which it had all](bugs/go-follow-asks-again-at-its-end.md).
 - [Go gave up on a gateway that it was not dialling](bugs/go-gives-up-on-a-gateway-that-it-does-not-dial.md).
 - [Go's `Put` saved a prefix of a file that shrank](bugs/go-put-saves-a-file-that-shrinks.md).
+- [Go's `Put` lost the first block of a stream that only seemed to seek](bugs/go-put-trusts-an-idle-seek.md).
 - [Go's repeat of a put saved a pipe without its first bytes](bugs/go-repeat-saves-a-pipe-without-its-start.md).
 - [Go saved part of an upload whose context had ended](bugs/go-saves-part-of-a-cancelled-upload.md).
 - [A slow upload from a file was refused as too old](bugs/go-slow-file-outlives-its-key.md).
 - [A Go client queued its uploads on one connection, behind stalled ones](bugs/go-transfers-queue-behind-stalled-ones.md).
 - [Go's transfers waited for ever for each other's memory](bugs/go-transfers-wait-for-each-others-memory.md).
+- [Go's writers got each other's attributes](bugs/go-writers-share-attributes.md).
 - [A Rust put whose source grew after a lost answer was reported as not saved](bugs/grown-source-is-reported-as-unsaved.md).
 - [An idle client kept the slots of its cancelled calls](bugs/idle-client-keeps-the-slots-of-cancelled-calls.md).
+- [`examples/ingest` could leave an old master's stream](bugs/ingest-example-lets-the-old-master-win.md).
+- [A job's `mv`, `rm` or `touch` destroyed an upload that it had never seen](bugs/job-destroys-an-upload-it-never-saw.md).
+- [`run` stopped halfway through its saves](bugs/job-is-half-saved.md).
+- [`run` saved a job after it had failed one of its calls](bugs/job-is-saved-after-a-failed-call.md).
+- [`run` saved a killed writer's file, or threw a good job away](bugs/job-saves-a-killed-writers-file.md).
+- [One job's files were saved by another](bugs/job-saves-another-jobs-files.md).
+- [Two writes with no key were hedged as reads](bugs/keyless-writes-are-hedged-as-reads.md).
 - [`khblob` ignored the path of its URL](bugs/khblob-ignores-the-path-of-its-url.md).
 - [A killed mirror followed a source that had been put back by a few seconds](bugs/killed-mirror-follows-a-recent-snapshot.md).
+- [`kubectl delete -f` of a generated file would have deleted every disk](bugs/kubectl-delete-takes-every-disk.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
 - [A live put, or one of a file that began empty, saved a file that changed](bugs/live-or-empty-file-is-saved-torn.md).
 - [A mount with many open files lost their versions](bugs/many-open-files-lose-their-versions.md).
@@ -662,6 +722,8 @@
 - [A mirror vouched for objects that its destination lacked, or could not read](bugs/mirror-vouches-for-what-is-not-there.md).
 - [A mirror's parts starved each other of their places](bugs/mirrors-parts-starve-each-other.md).
 - [A roster with mistyped keepers could not be undone](bugs/mistyped-keepers-cannot-be-undone.md).
+- [A mount's memory grew with each name that was looked up](bugs/mount-grows-with-each-name.md).
+- [`mount` saved half of a file, or none after `close` had returned 0](bugs/mount-saves-half-a-file.md).
 - [`mv` to a pipe removed its source](bugs/mv-into-a-pipe.md).
 - [`mv` of two objects kept only one, if one name in DEST was a link to the other](bugs/mv-lands-two-objects-on-one-file.md).
 - [`mv` of a source that changed had two exit codes](bugs/mv-of-a-changing-file-exits-with-1.md).
@@ -678,10 +740,13 @@
 - [After one gateway's pause, clients were slow to leave the next](bugs/one-pause-spoils-the-next.md). A detour, an ejection and a mean round trip each remembered too much.
 - [Only the pinned fsspec worked](bugs/only-one-fsspec-worked.md).
 - [Operators' commands panicked if their output could not be written](bugs/operators-commands-panic-on-a-closed-output.md).
+- [A job's processes lost each other's writes to a saved file](bugs/parallel-appends-lose-lines.md).
 - [Some patterns chose other names than they said](bugs/patterns-choose-other-names.md).
 - [A paused download that had no stream lost its version](bugs/paused-download-with-no-stream-loses-its-version.md).
 - [A paused follow lost its version](bugs/paused-follow-loses-its-version.md).
+- [A paused S3 download was cut short, and a rested pipe failed at once](bugs/paused-s3-download-is-cut.md).
 - [Paused uploads hung after a short outage](bugs/paused-uploads-hang-after-a-short-outage.md).
+- [`run` saved some playlists before their segments](bugs/playlist-is-saved-before-its-segments.md).
 - [A Python writer that one native thread closed for another saved half a job](bugs/python-close-between-native-threads-saves-half-a-job.md).
 - [A Python writer that another thread closed saved half a job](bugs/python-close-from-another-job.md).
 - [Ctrl-C during a wrapper's last flush saved a short object](bugs/python-ctrl-c-in-a-wrappers-close-saves-a-short-object.md).
@@ -700,6 +765,7 @@
 - [An S3 request of two commits was refused after the first](bugs/refused-after-the-first-commit.md). A key without `manage` saved an unlocked object, and got a `500`.
 - [Operators' commands changed things before they were refused](bugs/refused-commands-change-things.md).
 - [Tasks that piped a download into an upload took every slot, and all failed](bugs/relays-take-every-slot.md).
+- [Relays that opened the upload first stopped each other](bugs/relays-that-open-the-upload-first-deadlock.md).
 - [The removal of two dead machines did not end after a power cut](bugs/removal-after-a-power-cut-does-not-end.md).
 - [A removal that was called off still ended, and deleted a shard that had keys](bugs/removal-that-was-called-off-ends.md).
 - [A repeated `cp` to another cluster failed once its source had changed](bugs/repeated-cp-to-another-cluster-fails.md).
@@ -709,7 +775,9 @@
 - [The resend of a saved write was reported as having had no effect](bugs/resend-of-a-saved-write-is-called-a-failure.md).
 - [`admin restart` could succeed with every front dead](bugs/restart-leaves-every-front-dead.md).
 - [Restarts went by another cluster's health, an old bundle, or too short a wait](bugs/restarts-go-by-the-wrong-facts.md).
+- [A resting live upload barred itself](bugs/resting-live-upload-bars-itself.md).
 - [A resting upload ends if its gateway dies while its shard is down](bugs/resting-upload-ends-with-its-gateway.md).
+- [A resumed `cp --size` saved a shorter file](bugs/resumed-cp-ignores-its-size.md).
 - [Uploads and copies retried for many times their timeout](bugs/retries-outlast-the-timeout.md).
 - [A retry returned to a gateway that lacked a shard, if the others were slow](bugs/retry-returns-to-a-gateway-that-lacks-a-shard.md).
 - [`admin revoke` succeeded for a word that was no token's id](bugs/revoke-succeeds-for-any-word.md).
@@ -718,6 +786,7 @@
 - [A running mirror vouched for copies that had been deleted or replaced](bugs/running-mirror-misses-deletes-at-its-destination.md).
 - [A Rust reader ended cleanly after its error](bugs/rust-reader-ends-cleanly-after-an-error.md).
 - [A paused download whose bytes had all come lost its version](bugs/short-download-loses-its-version.md).
+- [With a short `grace`, few open files kept their versions](bugs/short-grace-keeps-few-open-files.md).
 - [A call with a short timeout spent all of it at a gateway that lacked a shard](bugs/short-timeout-ends-at-a-gateway-that-lacks-a-shard.md).
 - [A `cp` that was interrupted in its first minute uploaded everything again](bugs/short-upload-starts-again.md).
 - [Every transaction of fsspec's `simplecache` failed at its end](bugs/simplecache-transaction-fails-with-nothing-to-save.md).
@@ -730,6 +799,7 @@
 - [`cluster start` succeeded for a node that took long to refuse its folder](bugs/start-succeeds-for-a-node-that-fails-late.md).
 - [`cluster start` succeeded for a node that then refused its data folder](bugs/start-succeeds-for-a-node-that-refuses-its-folder.md).
 - [`cluster start` took another program's answer for the node's](bugs/start-takes-a-stranger-for-the-node.md).
+- [`run` sometimes saved a job that was stopped with Ctrl-C](bugs/stopped-job-is-saved.md).
 - [A stopped mirror followed a source of several shards that had been put back](bugs/stopped-mirror-follows-snapshots-of-shards.md).
 - [`sync --delete --include` deleted a folder that it could not list](bugs/sync-delete-empties-a-folder-it-cannot-read.md).
 - [`sync --delete` deleted a playlist that was being replaced](bugs/sync-deletes-a-file-that-is-being-replaced.md).
@@ -742,10 +812,14 @@
 - [What a person typed was misread, or was accepted and failed later](bugs/typed-values-are-misread.md).
 - [An undo destroyed the version that it replaced](bugs/undo-destroys-what-is-not-kept.md).
 - [An undo replaced a write that was made while it ran](bugs/undo-replaces-a-newer-write.md).
+- [An undo's verdict hid the rest of its work](bugs/undo-stops-at-its-verdict.md).
 - [An undo took a fast clock for a later write](bugs/undo-takes-a-fast-clock-for-a-later-write.md).
 - [One future that was not polled blocked every new operation of a Rust client](bugs/unpolled-waiter-blocks-the-whole-client.md).
 - [`cluster up` waited in vain for nodes that were started under another group](bugs/up-waits-in-vain-for-another-group.md).
+- [Uploads kept leaving gateways that were only busy, and downloads stayed with a starved one](bugs/uploads-leave-busy-gateways.md).
 - [Uploads that shared a slow link timed out while they were sending](bugs/uploads-on-a-slow-link-time-out-while-they-move.md).
+- [Uploads that only seemed to rest never timed out](bugs/uploads-that-seem-to-rest-never-time-out.md).
+- [A folder that had been written in hid a later object](bugs/used-folder-hides-an-object.md).
 - [A write failed because the key that was made for it had expired](bugs/write-fails-because-its-own-key-has-expired.md).
 - [A token that may only write could not save an empty pipe](bugs/write-only-token-cannot-save-an-empty-pipe.md).
 
@@ -779,6 +853,7 @@
 - [Nearly full disks failed puts, took the room of small objects, and stopped repair in silence](bugs/full-disks-and-repair.md).
 - [A node with no free block could not delete the groups that had left it](bugs/full-node-cannot-drop-groups.md).
 - [Uploads failed with `StorageFull` while a tenth of each disk was garbage](bugs/full-while-a-tenth-is-garbage.md).
+- [`/readyz` and `may_stop_a_domain` gave leave that the cluster could not bear](bugs/gates-disagree-on-what-is-safe.md).
 - [`--give-up` accepted any loss](bugs/give-up-accepts-any-loss.md).
 - [Groups could move to a node before the gateways were asked about it](bugs/groups-move-before-gateways-are-asked.md).
 - [The status was healthy beside a disk that did not work](bugs/healthy-beside-a-disk-that-does-not-work.md).
@@ -807,6 +882,7 @@
 - [A new node inherited a removed node's maintenance](bugs/new-node-inherits-maintenance.md).
 - [A storage node did not start on a read-only disk](bugs/no-start-on-a-read-only-disk.md).
 - [Silent nodes were let go while a gateway could still commit what they held](bugs/nodes-go-before-a-late-commit.md).
+- [A machine with one disk more kept two pieces of a chunk](bugs/one-more-disk-doubles-a-machines-pieces.md).
 - [A storage node's table of open chunks was outside its budget](bugs/open-chunks-outgrow-the-budget.md).
 - [A disk whose scrub was overdue, or that had been away, counted as sound](bugs/overdue-scrub-counts-as-sound.md).
 - [A power cut during a change of nodes gave up nodes that were never dead](bugs/power-cut-gives-up-live-nodes.md).
@@ -814,6 +890,7 @@
 - [A storage node was ready before it was safe to stop the next](bugs/ready-before-it-is-safe.md).
 - [A disk that had recovered was not used to make up a lost copy](bugs/recovered-disk-is-not-used-for-repair.md).
 - [Refused uploads kept a full server full](bugs/refused-uploads-keep-a-full-server-full.md).
+- [The status was healthy though the archive's files were gone](bugs/removed-archive-goes-unnoticed.md).
 - [Repair deleted the last readable copy before it had written the new one](bugs/repair-deletes-the-last-copy.md).
 - [Repair rebuilt pieces that were still being sealed](bugs/repair-races-slow-seals.md).
 - [A dead node's groups went to a node that could not copy them, and stayed there](bugs/repair-waits-for-a-cut-off-node.md).
@@ -896,6 +973,7 @@
 - [Four trials of the pacer's reserve on sixteen machines](runs/the-reserve-on-sixteen-machines.md). On a network of tunnels, delay varies as much as its mean at every load.
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
 - [Two mutants that the simulator had stopped noticing](runs/two-surviving-mutants.md).
+- [Where the whole farm's time goes](runs/where-the-farms-time-goes.md). The table from which the next work on speed starts.
 
 ## Replaced
 
