@@ -239,3 +239,53 @@ async fn a_manifest_on_a_node_that_missed_its_collection_does_not_pass_for_its_o
     }
     farm.assert_holds(kept, &old).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_from_before_a_cluster_grew_gives_no_group_another_scheme() {
+    let cluster = Cluster::builder().gateways(1).storage(4).catalog_shards(1);
+    // The objects that the first restore undoes keep their chunks for this long.
+    let cluster = cluster.set("keeper.abandon_after=20s");
+    let mut farm = Farm::on(cluster.set("keeper.grace=1s").start(), |_| {}).await;
+    save(&farm, 0..60, 10).await;
+    let first = format!("{}/first", farm.dir());
+    fs::rename(back_up(&farm), &first).unwrap();
+    farm.cluster.run(&["cluster", "add", farm.dir(), "storage", "--count=3"]);
+    farm.cluster.wait_status("it has grown", |it| it["scheme"] == "4+2" && it["healthy"] == true);
+    save(&farm, 60..120, 10).await;
+    let second = back_up(&farm);
+
+    farm.cluster.recover(&["--backup", &first]);
+    farm.cluster.wait_healthy();
+    farm.admin(&["resume-collection"]);
+    farm.client = connect(&farm.cluster, |_| {}).0;
+    save(&farm, 0..60, 20).await;
+    wait_for_bytes(&farm, 60 * 20);
+    farm.cluster.recover(&["--backup", &second]);
+    assert_eq!(count(&mut farm, 0..60, 20).await, 60);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_leaves_no_version_that_nothing_would_free() {
+    let mut farm = farm(1).await;
+    farm.client.create_bucket("vault").await.unwrap();
+    save(&farm, 0..1, 10).await;
+    let backup = back_up(&farm);
+    save(&farm, 0..1, 20).await;
+    wait_for_bytes(&farm, 20);
+    farm.cluster.run(&["bucket", "set", "kh://farm", "--keep-old=1d"]);
+    farm.cluster.run(&["bucket", "set", "kh://vault", "--keep-old=1s", "--lock"]);
+    save(&farm, 0..1, 30).await;
+
+    farm.cluster.recover(&["--backup", &backup]);
+    assert_eq!(count(&mut farm, 0..1, 30).await, 1);
+    farm.cluster.run(&["rm", "kh://farm/0"]);
+    assert_eq!(farm.cluster.run(&["ls", "--versions", "kh://farm"]), "");
+    farm.cluster.wait_healthy();
+    farm.admin(&["resume-collection"]);
+    for take in 0..2 {
+        farm.client.put("vault", "film", random_bytes(take, 1), Default::default()).await.unwrap();
+    }
+    keelhaul_lab::wait_until("the old take has gone", || {
+        farm.cluster.run(&["ls", "--versions", "kh://vault"]).lines().count() == 1
+    });
+}

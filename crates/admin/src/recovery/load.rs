@@ -67,10 +67,13 @@ impl Recovery {
         loop {
             file.rewind()?;
             let (mut backup, mut known) = (Backup::inspect(&mut file)?, self.ledger.clone());
+            let mut later = Vec::new();
             for path in &restraints.salvages {
                 let salvage =
                     backup.heed(open(path)?).with_context(|| path.display().to_string())?;
                 hear_of_map(&mut known, &salvage.map);
+                let groups = salvage.map.groups.iter().map(|it| it.scheme());
+                later = groups.chain(later.into_iter().skip(salvage.map.groups.len())).collect();
             }
             if restraints.begins_closed {
                 backup.make_private();
@@ -83,7 +86,7 @@ impl Recovery {
             self.take_successors(&mut backup, known, &restraints.salvages).await?;
             schemes.append(&mut backup.schemes);
             enter(&mut backup.map, draining);
-            keelhaul_keeper::recovered_map(&mut backup.map, roster, &schemes)?;
+            keelhaul_keeper::recovered_map(&mut backup.map, roster, &schemes, &later)?;
             // Or a shard would take them as witnesses, and wait for them at its next start.
             backup
                 .map

@@ -45,10 +45,14 @@ pub(crate) fn regroup(map: &mut ClusterMap, copies: usize, disks: &Disks<'_>) {
 
 /// Brings the map of a backup up to `roster`, and adds the groups that it lacks of those in `schemes`.
 /// Their chunks are then found as strays, and repaired.
+///
+/// `later` has the scheme of each group of a later map. Those that are empty keep theirs too, as far as the
+/// roster allows, since a later backup must find the same scheme under each number.
 pub fn recovered_map(
     map: &mut ClusterMap,
     roster: &Roster,
     schemes: &BTreeMap<GroupId, Scheme>,
+    later: &[Scheme],
 ) -> Result<(), Error> {
     (map.shards, map.roster_revision) = (Vec::new(), 0);
     roster.enrol(map);
@@ -63,17 +67,25 @@ pub fn recovered_map(
     // The backup may be from before the operator's word.
     map.policy.pieces_share_domains |= schemes.values().any(|it| *it == Scheme::Rs5Plus4);
     let (tiers, spread, mut loads) = (Tiers::of(map), Spread::of(map), BTreeMap::new());
-    for number in (map.groups.len() as u32..count as u32).map(GroupId) {
-        // Groups are made in runs of one scheme, so one that has no chunks is like the next.
-        let scheme = schemes.range(number..).next().map_or(Scheme::Copies, |it| *it.1);
+    let mut add = |map: &mut ClusterMap, scheme: Scheme| {
         let width = if scheme.is_coded() { scheme.pieces() } else { roster.copies };
         let loads = loads.entry(scheme).or_insert_with(|| {
             let nodes = Vec::from_iter(tiers.nodes(map, Pool::bulk(scheme)).map(|it| it.id));
             Loads::by_count(map, Pool::bulk(scheme), &Disks::default(), &nodes)
         });
-        let too_few =
-            || Error::Roster(format!("it has too few storage nodes for chunks kept as {scheme}"));
-        loads.add_group(&mut map.groups, width, &spread).ok_or_else(too_few)?;
+        loads.add_group(&mut map.groups, width, &spread).is_some()
+    };
+    for number in (map.groups.len() as u32..count.max(later.len()) as u32).map(GroupId) {
+        let former = later.get(number.index()).filter(|_| !schemes.contains_key(&number));
+        if former.is_some_and(|scheme| add(map, *scheme)) {
+            continue;
+        }
+        // Groups are made in runs of one scheme, so one that has no chunks is like the next.
+        let Some((_, &scheme)) = schemes.range(number..).next() else { break };
+        if !add(map, scheme) {
+            let why = format!("it has too few storage nodes for chunks kept as {scheme}");
+            return Err(Error::Roster(why));
+        }
     }
     Ok(())
 }

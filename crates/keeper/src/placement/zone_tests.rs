@@ -175,7 +175,8 @@ fn only_a_worse_scheme_is_a_narrowing() {
 fn a_backup_from_before_the_change_gets_the_groups_that_the_nodes_name() {
     let (roster, mut map) = (zones(3, 4, 2), first_map("c", &zones(3, 4, 2)).unwrap());
     let last = GroupId(map.groups.len() as u32 + 20);
-    recovered_map(&mut map, &roster, &BTreeMap::<_, Scheme>::from([(last, Rs5Plus4)])).unwrap();
+    recovered_map(&mut map, &roster, &BTreeMap::<_, Scheme>::from([(last, Rs5Plus4)]), &[])
+        .unwrap();
     choose_scheme(&mut map, true, |_| NodeState::Fit);
     assert_eq!((map.scheme(), most_together(&map)), (Rs5Plus4, [3, 1]));
 }

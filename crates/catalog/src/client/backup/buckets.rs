@@ -131,7 +131,9 @@ impl Buckets {
         let mut settings = self.settings.clone();
         for (name, _) in self.current.iter().filter(|it| self.states[&it.1.id].versioning.is_some())
         {
-            settings.entry(name.clone()).or_default();
+            // Or the keeper would give the map no rule that frees its old versions.
+            let new = || BucketSettings { leads_map: true, ..BucketSettings::default() };
+            settings.entry(name.clone()).or_insert_with(new);
         }
         let settings = settings
             .into_iter()

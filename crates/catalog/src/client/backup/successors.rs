@@ -14,7 +14,7 @@ use super::file::{Reader, Row};
 use super::remains::{are_gone, are_listed_gone};
 use super::versions::VersionRows;
 use super::{Backup, BackupError};
-use crate::format::keys::{NamePosition, Space};
+use crate::format::keys::{NamePosition, Space, owner_at};
 use crate::format::records::{Kept, Receipt, Record};
 use crate::format::{decode, encode};
 use crate::transport::recovery::Visit;
@@ -99,6 +99,11 @@ impl<R: Read + Seek> Backup<R> {
                     self.successors.0.insert(key, later);
                 }
             }
+        }
+        for (key, Replacement { record, .. }) in &mut self.successors.0 {
+            // A bucket that began to keep versions after the backup has no rule that would free this one.
+            let state = self.buckets.states.get(&owner_at(&key[1..])?.bucket_id);
+            record.info.versioned &= state.is_some_and(|it| it.versioning.is_some());
         }
         let extents = self.successors.0.values().flat_map(|it| &it.record.layout.extents);
         self.schemes.extend(extents.filter_map(|it| it.chunk).map(|it| (it.group, it.scheme())));
