@@ -39,6 +39,11 @@ impl Error {
         }
     }
 
+    /// For a proxy that has no room to pass a request on.
+    pub fn busy(reason: &str) -> Self {
+        Self::new(ErrorKind::Busy, reason)
+    }
+
     pub(crate) fn source_failed(cause: io::Error) -> Self {
         let error = Self::new(ErrorKind::Cancelled, "the upload's source failed");
         Self { cause: Some(Arc::new(cause)), ..error }
