@@ -275,7 +275,7 @@ class RawCase(Case):
 
     def url(self, name: str, method: str = "GET") -> str:
         return self.tool(
-            "keelhaul", "presign", f"kh://{self.bucket}/{name}", "--method", method
+            "keelhaul", "presign", f"kh://{self.bucket}/{name}", "--latest", "--method", method
         ).strip()
 
     def use_front(self, *options):

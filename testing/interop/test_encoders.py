@@ -39,6 +39,16 @@ class Encoders(RawCase):
             self.assertEqual(put.recv(12, socket.MSG_WAITALL), b"HTTP/1.1 200")
             self.assertEqual(self.s3.head_object(**self.at(name))["Metadata"], {"turn": name})
 
+    def test_p4_a_url_is_pinned_unless_it_asks_not_to_be_or_has_nothing_to_pin(self):
+        early = self.presign("master")
+        with self.assertRaises(AssertionError):
+            self.presign("master", "--pin")
+        self.put("master", b"old")
+        urls = [self.presign("master"), self.presign("master", "--latest"), early]
+        self.put("master", b"new")
+        seeks = [fetch("GET", it, None, {"Range": "bytes=1-"})[1] for it in urls]
+        self.assertEqual(seeks, [b"ld", b"ew", b"ew"])
+
     def test_p4_a_pinned_url_gives_its_version_or_an_error(self):
         self.put("master", b"old")
         said = self.tool("keelhaul", "stat", f"kh://{self.bucket}/master", "--json")

@@ -160,7 +160,7 @@ def every_kind_of_s3_request_is_logged(nemesis: Any) -> None:
     rules = ["--cache-control=*.mpd=max-age=1", "--cache-control=*=max-age=9"]
     prefix, single = (
         presign(nemesis, "kh://films/", "--prefix", *rules),
-        presign(nemesis, "kh://films/a"),
+        presign(nemesis, "kh://films/a", "--latest"),
     )
     for name, right in {"a": "max-age=9", "none": "no-store"}.items():
         found = ask("a GET by a prefix", fetch, "GET", prefix + name).getheader("cache-control")

@@ -229,7 +229,7 @@ async fn o_182_an_s3_request_is_logged_with_its_sender_even_if_the_front_refuses
         let url = cluster.run(&[&["presign", "--endpoint", endpoint], words].concat());
         url.trim()[endpoint.len()..].to_owned()
     };
-    let signed = presign(&[&format!("kh://{BUCKET}/a b")]);
+    let signed = presign(&["--latest", &format!("kh://{BUCKET}/a b")]);
     let (target, signature) = signed.rsplit_once('=').unwrap();
     let for_prefix = presign(&["--prefix", &format!("kh://{BUCKET}")]);
     let key = keys["access_key"].as_str().unwrap();

@@ -4,7 +4,8 @@ use std::time::SystemTime;
 
 use anyhow::{Context, bail, ensure};
 use clap::builder::ArgPredicate;
-use keelhaul_client::Client;
+use keelhaul_admin::note;
+use keelhaul_client::{Client, ErrorKind};
 use keelhaul_model::units::Time;
 use keelhaul_s3::{
     CacheRule, Delivery, presign, presign_part, presign_prefix, presign_version, revocation_of,
@@ -28,9 +29,12 @@ pub(crate) struct Args {
     /// Make a URL that gives this version or an error, whatever is put meanwhile
     #[arg(long, conflicts_with_all = ["prefix", "revoke", "upload", "part"])]
     version: Option<u64>,
-    /// The same for the current version. Use it for a program that seeks or reconnects, as ffmpeg does
+    /// The same for the current version. A URL for GET or HEAD is that unasked, if the object exists
     #[arg(long, conflicts_with_all = ["version", "prefix", "revoke", "upload", "part"])]
     pin: bool,
+    /// Make a URL that gives whatever the name holds at each request. A program that seeks, as ffmpeg does, may mix two versions
+    #[arg(long, conflicts_with_all = ["version", "pin", "revoke"])]
+    latest: bool,
     /// The S3 front, as its clients reach it
     #[arg(long, env = "AWS_ENDPOINT_URL", value_name = "URL")]
     #[arg(default_value = "http://127.0.0.1:9000")]
@@ -121,20 +125,39 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     } else {
         url.expect_object()?;
         let [method] = &methods[..] else { bail!("only a URL for a prefix has several methods") };
-        let version = match args.pin {
-            true => Some(
-                client_with(key.token.as_deref(), &args.cluster)?
-                    .head(&url.bucket, &url.name, None)
-                    .await?
-                    .id(),
-            ),
+        let unpinned = presign(&args.endpoint, key, (method, &path), validity)?;
+        let is_read = ["GET", "HEAD"].contains(&method.as_str());
+        let version = match args.pin || is_read && !args.latest && args.version.is_none() {
+            true => current_version(key.token.as_deref(), &args.cluster, &url, args.pin).await?,
             false => args.version,
         };
         match version {
             Some(it) => presign_version(&args.endpoint, key, (method, &path), it, validity)?,
-            None => presign(&args.endpoint, key, (method, &path), validity)?,
+            None => unpinned,
         }
     })?)
+}
+
+/// There is none if the object has yet to be put, or the token cannot read it yet, unless it `must_exist`.
+async fn current_version(
+    token: Option<&str>,
+    cluster: &Cluster,
+    url: &Url,
+    must_exist: bool,
+) -> anyhow::Result<Option<u64>> {
+    use ErrorKind::{BucketNotFound, Forbidden, NotFound, Unauthenticated};
+    let hint = "cannot find the version to pin; --latest makes a URL without asking the cluster";
+    match client_with(token, cluster).context(hint)?.head(&url.bucket, &url.name, None).await {
+        Ok(object) => Ok(Some(object.id())),
+        Err(error) if must_exist => Err(error.into()),
+        Err(error)
+            if matches!(error.kind(), BucketNotFound | Forbidden | NotFound | Unauthenticated) =>
+        {
+            note!("keelhaul: the URL is not pinned to one version: {error}");
+            Ok(None)
+        }
+        Err(error) => Err(error).context(hint),
+    }
 }
 
 /// A front looks for a revocation in the bucket of the tenant whose token the URL's key has.
