@@ -28,7 +28,7 @@ These were decided by reasoning and by the existing tests. None but the chosen o
 | | **What this attempt has spent, unless its gateway then refuses it** | Chosen. A refusal shows that it was not waiting its turn. |
 | | The same, but a refusal costs half of the timeout at most | Each call would get a retry, and a small one on a busy connection would last 45 s of 30. |
 | What is movement? | Any block | Five bytes twice a second would keep a stuck download alive, which a test of Go's forbids. |
-| | **Each 16 KiB, once the stream has a head or blocks to send** | Chosen. A head waits behind no bulk, so a `stat` keeps its timeout on a busy connection. |
+| | **Each 16 KiB, for a stream that has a head or blocks to send, or is a large download** | Chosen. A `stat` keeps its timeout on a busy connection. |
 | | Only within one round of turns (T-41) | That bound is of the sender's scheduler. A gateway that waits for storage or for its cores does not keep it. |
 | What of an upload whose source has nothing? | Ask the source for 100 ms when the time is up | The old way. A source that needed longer never answered. |
 | | **Stop the clock, and listen to the source beside each wait** | Chosen. A source that can be read again never rests. |
@@ -37,6 +37,7 @@ These were decided by reasoning and by the existing tests. None but the chosen o
 
 - **It does not matter which of the source and the wait is polled first.** With the source first, one that had failed dropped the wait before that had accounted for its attempt,
   and two definite failures became unknown outcomes. The existing tests caught it.
+- **A download that gets no head needs no refill, since it has a rival.** A rival needs a free slot, and the farm's connections have none. 959 downloads timed out at a starved gateway.
 - **A copy's half second of grace is one more excuse.** It lets the gateway's refusal settle the outcome, so it stays, but as a plain wait after the clock has run out.
 
 ## Cost

@@ -11,6 +11,8 @@ A large download or a follow races for its head.
 
 **Not chosen.** To stay for 20 s at any gateway that holds bulk back. One that is busy may also lack the upload's shard.
 
+**What remains.** A rival needs a slot that is free at once. While the connections to the other gateways are full, a download stays, and waits for as long as its own connection moves.
+
 **Tests.** The shared cases of uploads, `TestO81AnUploadStaysOnAGatewayWhereADownloadWasOvertaken`, `o_80_a_download_that_gets_no_head_asks_another_gateway` and its twin in Go.
 
 **Cost.** An upload on a busy connection waits for its trial, where a lost call used to be enough. That trial may first have to rest for up to 2 s.

@@ -252,9 +252,10 @@ impl StreamState<'_> {
         self.wire.queued(self.id)
     }
 
-    /// When the connection last moved a block, if this stream's body is under way.
+    /// When the connection last moved a block, if this stream's body is under way, or is a large download's.
     pub(crate) fn connection_moved_at(&self) -> Option<Instant> {
-        self.flow.moved_at.filter(|_| self.entry.has_begun || self.queued() > 0)
+        let takes_turns = self.entry.has_begun || self.entry.is_repeatable || self.queued() > 0;
+        self.flow.moved_at.filter(|_| takes_turns)
     }
 
     /// When the connection last moved a block, if this stream's next one is only waiting its turn.

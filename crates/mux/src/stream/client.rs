@@ -80,7 +80,8 @@ impl ClientStream {
 pub struct Place(Weak<Shared>, StreamId);
 
 impl Place {
-    /// When a block last crossed the connection, if the stream has had its head, or has had blocks to send (T-41).
+    /// When a block last crossed the connection, if the stream has had its head, has had blocks to send, or is
+    /// [repeatable](ClientStream::set_repeatable), as a large download is (T-41).
     pub fn moved_at(&self) -> Option<Instant> {
         self.0.upgrade()?.with(|state| state.stream(self.1)?.connection_moved_at())
     }

@@ -48,7 +48,10 @@ async fn t_41_a_stream_that_has_begun_hears_of_every_block_of_its_connection() {
         moving.recv().await.unwrap();
         waiting.place().moved_at() > Some(before)
     };
-    assert!(!moves_with(16 << 10).await, "a head waits behind no blocks");
+    let large = get().await.unwrap();
+    large.set_repeatable();
+    assert!(!moves_with(16 << 10).await, "a small call's head waits behind no blocks");
+    assert!(large.place().moved_at().is_some(), "a large download's may");
     waited_for.send_head("head".into());
     waiting.head().await.unwrap();
     assert!(moves_with(16 << 10).await);

@@ -99,11 +99,12 @@ func (s *Stream) lastMoved() time.Time {
 	return s.movedAt
 }
 
-// refillsAt is when the stream last moved, or its connection did while its body was under way (O-82).
+// refillsAt is when the stream last moved, or its connection did while its body was under way, or was a large
+// download's (O-82).
 func (s *Stream) refillsAt() time.Time {
 	if s.awaitsWriter {
 		return time.Now()
-	} else if s.hasBegun() || len(s.outbox) > 0 {
+	} else if s.hasBegun() || len(s.outbox) > 0 || (!s.small && s.firstWindow > 0) {
 		return later(s.movedAt, s.conn.flow.movedAt)
 	}
 	return s.movedAt

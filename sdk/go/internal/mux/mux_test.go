@@ -290,6 +290,11 @@ func TestO82AnUploadEndsAtItsTimeoutWhateverItsGatewaySaysOfItsNetwork(t *testin
 
 // Its blocks wait at the pacer, which pongs pass (T-71).
 func TestT41ADownloadWaitsWhileItsNeighboursBlocksComeSeldom(t *testing.T) {
+	t.Run("small, after its head", func(t *testing.T) { waitBesideSeldomBlocks(t, true) })
+	t.Run("large, for its head", func(t *testing.T) { waitBesideSeldomBlocks(t, false) })
+}
+
+func waitBesideSeldomBlocks(t *testing.T, isSmall bool) {
 	withPeer(t, func(p peer) {
 		go func() {
 			for f, err := frame.Read(p.Conn, new(budget.Page)[:]); err == nil; f, err = frame.Read(p.Conn, new(budget.Page)[:]) {
@@ -300,9 +305,10 @@ func TestT41ADownloadWaitsWhileItsNeighboursBlocksComeSeldom(t *testing.T) {
 		}()
 		p.say(frame.Slots, 0, 2, 0, "")
 		p.open(Opening{Window: 16})
-		s := p.client.Open(p.Context(), Opening{Window: 16, Clock: NewClock(3 * time.Second)})
-		synctest.Wait()
-		p.say(frame.Head, 2, 0, 0, "head")
+		s := p.client.Open(p.Context(), Opening{Window: 16, Small: isSmall, Clock: NewClock(3 * time.Second)})
+		if synctest.Wait(); isSmall {
+			p.say(frame.Head, 2, 0, 0, "head")
+		}
 		go s.Recv()
 		for range 10 {
 			time.Sleep(2 * time.Second)
