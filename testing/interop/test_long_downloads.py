@@ -1,11 +1,14 @@
 """Downloads that outlast a pause or a restart."""
 
+import json
+import os
 import socket
+import subprocess
 import time
 import urllib.parse
 from pathlib import Path
 
-from .harness import TIMEOUT_S, RawCase, answer_on, noise
+from .harness import MIB, TIMEOUT_S, RawCase, answer_on, fetch, noise, run
 
 
 class LongDownloads(RawCase):
@@ -42,3 +45,45 @@ class LongDownloads(RawCase):
         self.front.running.remove(self.front)
         self.front.process.terminate()
         self.assertEqual(self.front.process.wait(TIMEOUT_S), 0)
+
+    def restart_beside_a_download(self, shape: str, pause_s: int):
+        folder = self.new_cluster(shape, "--catalog-shards=1")
+        env = os.environ | {"KEELHAUL_CONFIG": str(folder / "client.toml")}
+        status = json.loads(run("keelhaul", "cluster", "status", folder, "--json"))
+        node = (status.get("fronts") or status["nodes"])[0]
+        endpoint, body = status["s3"][node["name"]], noise(24 * MIB)
+        (self.folder / "master").write_bytes(body)
+        run("keelhaul", "mb", "kh://films", env=env)
+        run("keelhaul", "cp", self.folder / "master", "kh://films/master", env=env)
+        keys = folder / "nodes" / node["name"] / "keys.toml"
+        presign = "keelhaul", "presign", "kh://films/master", "--keys", keys, "--endpoint", endpoint
+        url = run(*presign, env=env).strip()
+        readers = [self.paused(url) for _ in range(2)]
+        command = ["keelhaul", "cluster", "restart", folder]
+        restart = self.enterContext(subprocess.Popen(command, stderr=subprocess.PIPE, text=True))
+        self.addCleanup(restart.kill)
+        self.assertTrue(any(node["name"] in it for it in restart.stderr))
+        time.sleep(pause_s)
+        self.assertTrue(answer_on(readers[0]).read() == body)
+        return folder, node["pid"], restart, readers[1], url, body
+
+    def test_a_front_is_succeeded_at_once_and_ends_its_downloads_however_long_they_pause(self):
+        folder, old, restart, _, url, body = self.restart_beside_a_download("--s3", 80)
+        self.assertEqual(restart.wait(TIMEOUT_S), 0)
+        self.assertTrue(fetch("GET", url) == (200, body))
+        self.assertTrue(runs(old))
+        run("keelhaul", "cluster", "down", folder, "--force")
+        self.assertFalse(runs(old))
+
+    def test_a_restart_waits_for_the_downloads_of_a_gateways_own_front(self):
+        _, _, restart, other, url, body = self.restart_beside_a_download("--gateway-s3", 35)
+        other.close()
+        self.assertEqual(restart.wait(TIMEOUT_S), 0)
+        self.assertTrue(fetch("GET", url) == (200, body))
+
+
+def runs(pid: int) -> bool:
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rsplit(") ", 1)[1][0] != "Z"
+    except FileNotFoundError:
+        return False
