@@ -135,6 +135,12 @@ fn p1_no_rollback_of_the_catalog_denies_a_confirmed_write() {
     require_focus("--only-rollbacks", 0..4, &["rollback: every member lost its disk"]);
 }
 
+#[test]
+fn p1_the_last_safeguard_of_a_rollback_holds_when_the_others_are_gone() {
+    let traps = ["trap: every storage node went back in turn", "trap: two shards claimed a range"];
+    require_focus("--only-traps", 0..10, &traps);
+}
+
 /// Runs the first `seeds` on every core, as `make sim` does.
 fn require_run(flag: &str, seeds: u32) {
     let mut command = Command::new(PROGRAM);

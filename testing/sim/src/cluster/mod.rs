@@ -58,6 +58,9 @@ pub(crate) struct Focus {
     /// Leaves out the rounds of other faults, and has six rollbacks of the catalog in each history.
     #[arg(long)]
     only_rollbacks: bool,
+    /// Has one disaster of the catalog, of those that a drawn rollback reaches too seldom.
+    #[arg(long)]
+    only_traps: bool,
     /// Has only restarts of storage nodes, in turn and in haste, on wiped and old disks.
     #[arg(long)]
     only_restarts: bool,
@@ -93,6 +96,7 @@ impl Focus {
         let model = self.only_model.then_some("--only-model");
         rollbacks
             .or(model)
+            .or(self.only_traps.then_some("--only-traps"))
             .or(self.with_folders.then_some("--with-folders"))
             .or(self.in_zones.then_some("--in-zones"))
             .or(self.only_grey.then_some("--only-grey"))
@@ -167,5 +171,6 @@ pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
         .chain(Change::ALL.map(Change::counted_as))
         .chain(Neighbour::ALL.map(Neighbour::counted_as));
     let all = events.chain(trace::MILESTONES.into_iter().chain(rollback::EVENTS).map(String::from));
+    let all = all.filter(|_| !focus.only_traps);
     all.filter(|it| !focus.only_rollbacks || it.starts_with("rollback")).collect()
 }

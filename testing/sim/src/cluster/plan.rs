@@ -28,6 +28,8 @@ pub(super) struct Plan {
     pub(super) bad_link: Option<network::Link>,
     /// How many disasters the catalog has before the ending.
     pub(super) rollbacks: u32,
+    /// Which one a history of traps has.
+    pub(super) trap: u64,
     /// Whether disks come in sizes of 1:2:3.
     pub(super) has_mixed_sizes: bool,
     /// Whether all storage nodes but the first three have spinning disks.
@@ -167,6 +169,7 @@ impl Plan {
                 network::Link::new(rate, delay, dice.pick(&[0.0, 0.01, 0.1]))
             }),
             rollbacks: dice.pick(&[0, 1, 2, 3]),
+            trap: seed % 5,
             has_mixed_sizes: dice.0.bool(),
             has_classes: dice.0.f64() < 0.2,
             upgrades: seed % 3 == 2,
@@ -208,6 +211,10 @@ impl Plan {
             self.settings.audit_rate = 1;
             self.settings.max_chunk_age = Duration::from_millis(50);
             self.settings.abandon_after = Duration::from_secs(20);
+        }
+        if focus.only_traps {
+            self.size = Size { storage_nodes: 3, gateways: 2, keepers: 1, shards: 2, members: 3 };
+            (self.load.clients, self.upgrades, self.zones) = (0, false, 0);
         }
         if focus.with_folders {
             (self.rollbacks, self.faults.neighbour) = (0, None);

@@ -44,6 +44,7 @@ pub(super) async fn play(world: &World) {
         let operator = Operator::new(world);
         match world.plan.focus.only_restarts {
             true => restarts::play(world, &operator).await,
+            false if world.plan.focus.only_traps => rollback::spring_trap(world, &operator).await,
             false if world.plan.focus.only_grey => grey::play(world, &operator).await,
             false if world.plan.focus.only_model => Scenario { world, operator }.play_model().await,
             false => Scenario { world, operator }.play().await,

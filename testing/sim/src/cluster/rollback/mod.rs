@@ -4,12 +4,14 @@
 //! - `old_disks` puts members and storage nodes on earlier copies of their disks, or on empty ones.
 //! - `recovery` runs `keelhaul recover`, with an island of nodes cut off or without.
 //! - `advice` mends what those may rightly leave.
+//! - `traps` sets up what the drawn disasters reach too seldom.
 //! - `rootless` only stops the root for a long time, which must not stop the other shards.
 
 mod advice;
 mod old_disks;
 mod recovery;
 mod rootless;
+mod traps;
 
 use std::cell::{Cell, RefCell};
 use std::net::IpAddr;
@@ -20,6 +22,7 @@ use keelhaul_keeper::status::Report;
 use keelhaul_node::Role;
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::traps::spring_trap;
 use super::ledger;
 use super::load::{self, Facts};
 use super::machine::Machine;

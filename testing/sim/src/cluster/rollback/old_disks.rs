@@ -59,12 +59,12 @@ pub(super) struct Exposure {
     pub(super) has_evidence: bool,
 }
 
-fn copy(machines: &[Rc<Machine>]) -> Disks {
+pub(super) fn copy(machines: &[Rc<Machine>]) -> Disks {
     let disk = |it: &Machine| it.disk.borrow().as_ref().expect("it has a disk").after_power_cut();
     machines.iter().map(|machine| (machine.clone(), disk(machine))).collect()
 }
 
-fn put_in(disks: impl IntoIterator<Item = (Rc<Machine>, Disk)>) {
+pub(super) fn put_in(disks: impl IntoIterator<Item = (Rc<Machine>, Disk)>) {
     for (machine, disk) in disks {
         machine.kill();
         machine.disk.replace(Some(disk));
