@@ -111,7 +111,9 @@ fn p1_h_no_node_that_starts_is_ready_while_one_of_its_groups_has_a_disk_to_read_
 
 #[test]
 fn p1_h_a_node_that_loses_its_archive_is_not_ready_until_a_snapshot_has_replaced_it() {
-    let (cluster, _) = holding_a_master();
+    // A scrub would notice too, at the end of its pass.
+    let builder = Cluster::builder().gateways(1).storage(3).catalog_shards(1);
+    let cluster = builder.set("storage.scrub_rate=0B/s").start();
     for node in cluster.names("storage") {
         let files = || {
             let all = fs::read_dir(cluster.node(&node).data_dir).unwrap().flatten();
