@@ -2,6 +2,8 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use keelhaul_catalog::{Catalog, WriteKey};
@@ -18,6 +20,7 @@ use crate::memory::{Footprint, WORK_BYTES, WorkingMemory};
 use crate::metrics::Activity;
 use crate::session::Session;
 use crate::state::Gateway;
+use crate::under_way::HeldTicket;
 use crate::{clock, validate};
 
 /// A receipt is kept until its key's date has passed, so that date may not be far ahead (O-16).
@@ -45,9 +48,20 @@ pub(crate) struct CallParts<'a> {
     pub(crate) activity: &'a Activity,
     pub(crate) footprint: &'a Footprint,
     pub(crate) context: &'a RequestContext,
+    /// It goes on with a transfer that was broken off.
+    pub(crate) is_resumed: bool,
+    pub(crate) is_transfer: AtomicBool,
+    pub(crate) ticket: HeldTicket,
 }
 
 impl Call<'_> {
+    /// It has turned out not to be small. Its deadline then means nothing, and it gives up its place in the
+    /// window for small work, since it will not end soon, and pays for each block.
+    pub(crate) fn become_transfer(self) {
+        self.is_transfer.store(true, Relaxed);
+        self.ticket.take().into_iter().for_each(|ticket| self.gateway.cpu.end(ticket, false));
+    }
+
     /// The catalog, for this request.
     pub(crate) fn catalog(self) -> Catalog {
         self.catalog_with(*self.context)

@@ -1,6 +1,7 @@
 //! Decides a request's tenant, priority and deadline. Every later step is told them.
 
-use keelhaul_model::limits::SECOND_QUESTION;
+use keelhaul_model::limits::{SECOND_QUESTION, SMALL_BYTES};
+use keelhaul_model::object::range::Kind;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::{Priority, time_left};
 use keelhaul_queue::{Client, RequestContext, Tenant};
@@ -43,5 +44,18 @@ pub(crate) fn of(
         priority,
         deadline,
         patience_ms: if waits { 0 } else { time_left_ms },
+    }
+}
+
+/// Whether it looks like a transfer that goes on after its connection was lost.
+pub(crate) fn is_resumed(operation: &Operation) -> bool {
+    match operation {
+        Operation::Put(put) => put.resume && put.size.is_none_or(|size| size > SMALL_BYTES),
+        Operation::Get(get) if get.version.is_some() => match get.range.and_then(|it| it.kind) {
+            Some(Kind::From(_)) => true,
+            Some(Kind::Bounded(it)) => it.end.saturating_sub(it.start) > SMALL_BYTES,
+            Some(Kind::Suffix(_)) | None => false,
+        },
+        _ => false,
     }
 }

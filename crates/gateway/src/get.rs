@@ -1,6 +1,8 @@
 //! A download: look the name up once, then read from storage only what can be sent.
 
 use std::ops::Range;
+use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -14,6 +16,7 @@ use keelhaul_mux::Block;
 use keelhaul_node::token::Verb;
 use keelhaul_queue::RequestContext;
 use prost::Message;
+use tokio::time::sleep;
 
 use crate::admission::Admission;
 use crate::call::{Answer, Call, encode, gone};
@@ -27,6 +30,10 @@ const MIN_READ_AHEAD: u32 = 16;
 /// If a download queued for the CPU before every read, its client's credit would lie idle and be taken
 /// back, and its reads would stay short.
 const READS_PAID_AT_ONCE: u32 = 8;
+
+/// How long a large download's head waits for its first blocks. Longer has more downloads that cannot be read
+/// fail before their head, and shorter keeps clients from asking another gateway for it.
+const HEAD_LINGER: Duration = Duration::from_millis(100);
 
 const BLOCK_BYTES: u64 = BLOCK_SIZE as u64;
 
@@ -143,6 +150,7 @@ impl<'a> Download<'a> {
         let is_small = priority.is_small();
         if !is_small {
             call.stream.mark_bulk();
+            call.become_transfer();
         }
         // Once a download has to wait for its client, the client's deadline has been met (O-75).
         let can_send = || call.stream.room(0).now_or_never().is_some();
@@ -194,12 +202,12 @@ impl<'a> Download<'a> {
         if self.reader.is_done() || is_misplaced || stream.room(0).now_or_never().is_none() {
             self.send_head();
         }
+        if self.head.is_some() && !self.is_small {
+            Box::pin(self.begin_bulk()).await?;
+        }
         loop {
             while !self.reader.is_done() {
-                match self.reader.promised() {
-                    0 => self.fetch().await?,
-                    _ => self.forward().await?,
-                }
+                self.step().await?;
             }
             // After the CLOSE, blocks that lose their credit could not be read again. While memory is
             // short, those on a slow link do lose it, and every attempt would end as busy.
@@ -211,6 +219,28 @@ impl<'a> Download<'a> {
                 flushed = stream.flushed() => return flushed.map_err(gone),
             }
             self.drop_read_ahead();
+        }
+    }
+
+    /// Sends the head with the first blocks, or ahead of them if they are slow. Those may wait for the CPU, for
+    /// memory and for the network, behind all other bulk (O-38).
+    async fn begin_bulk(&mut self) -> Result<(), Error> {
+        let mut linger = pin!(sleep(HEAD_LINGER));
+        while self.head.is_some() {
+            tokio::select! {
+                biased;
+                stepped = self.step() => stepped?,
+                () = &mut linger => self.send_head(),
+            }
+        }
+        Ok(())
+    }
+
+    /// Cancel-safe.
+    async fn step(&mut self) -> Result<(), Error> {
+        match self.reader.promised() {
+            0 => self.fetch().await,
+            _ => self.forward().await,
         }
     }
 

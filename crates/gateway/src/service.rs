@@ -12,7 +12,7 @@ use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Via, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Budget, Code, Hello, Probe, ServerStream, Service};
-use keelhaul_queue::RequestContext;
+use keelhaul_queue::{Client, RequestContext};
 use prost::Message;
 use tracing::Instrument;
 
@@ -21,13 +21,12 @@ use crate::admission::Admission;
 use crate::call::{Answer, Call, CallParts, encode, gone};
 use crate::cpu_queue::Step;
 use crate::memory::{Footprint, REQUEST_EXPANSION};
-use crate::metrics::{Activity, Kind, Metrics};
+use crate::metrics::{Activity, Kind};
 
 use crate::clock::Reading;
 use crate::session::Session;
 use crate::state::Gateway;
 use crate::timers::CHECK_EVERY;
-use crate::under_way::Ticket;
 use crate::{
     admin, clock, context, copy, follow, get, multipart, names, price, put, revoking, settings,
     trial, validate, versions, wait,
@@ -40,15 +39,18 @@ const MAX_WELCOME_BYTES: usize = keelhaul_mux::MAX_MESSAGE - 1024;
 /// For each connection that asks. With this many, a put that waits for a disk holds up no get.
 const RESERVED_SLOTS: u32 = 4;
 
+/// Makes another client's number of a client's own.
+const RESUMING: u16 = 0x5555;
+
 /// Shorter logs more of an outage's failures, and fills the log sooner.
 const WARNING_SPACING_MS: u64 = 100;
 
 impl Call<'_> {
-    async fn admit(self) -> Result<Option<Ticket>, Error> {
+    async fn admit(self) -> Result<(), Error> {
         revoking::check(self).await?;
         let step = match self.activity.kind() {
             // An operator who is only watching is not refused, and does not count as a second tenant.
-            Kind::Admin => return Ok(None),
+            Kind::Admin => return Ok(()),
             Kind::Get
             | Kind::WaitingGet
             | Kind::Follow
@@ -60,11 +62,16 @@ impl Call<'_> {
         self.gateway.standing.check().await?;
         // A gateway that has just started may only now have heard the storage nodes' date.
         clock::check_unexpired(self.gateway, &self.session.pass.claims)?;
-        self.gateway
-            .cpu
-            .admit(self.context, step, || self.stream.closed().map(gone))
-            .await
-            .map(Some)
+        // The transfers of a client all resume at once, so they take their turns apart from its small operations.
+        let Client(client) = self.context.client;
+        let client = Client(if self.is_resumed { client ^ RESUMING } else { client });
+        let (context, gone) =
+            (RequestContext { client, ..*self.context }, || self.stream.closed().map(gone));
+        self.ticket.set(self.gateway.cpu.admit(&context, step, gone).await?);
+        if !self.context.priority.is_small() {
+            self.become_transfer();
+        }
+        Ok(())
     }
 
     fn finish(self, answer: Answer) {
@@ -74,7 +81,7 @@ impl Call<'_> {
                 (Code::OK, payload)
             }
             Err(error) => {
-                note_failure(&self.gateway.metrics, self.context, self.activity.kind(), &error);
+                note_failure(self, &error);
                 error.encode()
             }
         };
@@ -156,6 +163,9 @@ impl Service for Gateway {
                     activity: &activity,
                     footprint: &footprint,
                     context: &context,
+                    is_resumed: known.is_some_and(context::is_resumed),
+                    is_transfer: false.into(),
+                    ticket: Default::default(),
                 };
                 let call = Call(&parts);
                 let work = operation.and_then(|it| dispatch(call, it, request_bytes));
@@ -167,10 +177,8 @@ impl Service for Gateway {
             stream.set_label(activity.clone());
             let in_flight = self.metrics.begin(activity.kind());
             self.metrics.hot_names.count(&session.pass.claims.tenant, activity.object());
-            let mut ticket = None;
-            let admitted = Call(&parts).admit().map_ok(|it| ticket = it);
-            let answer = admitted.and_then(|()| work).await;
-            if let Some(ticket) = ticket {
+            let answer = Call(&parts).admit().and_then(|()| work).await;
+            if let Some(ticket) = parts.ticket.take() {
                 let is_small = context.deadline.is_some() && activity.moved_bytes() <= SMALL_BYTES;
                 self.cpu.end(ticket, is_small);
             }
@@ -310,16 +318,19 @@ fn log_success(context: &RequestContext, activity: &Activity) {
 
 /// The cluster's own failures are an operator's business; a client's mistakes are not. An outage
 /// fails thousands of requests a second, so only a sample gets a warning.
-fn note_failure(metrics: &Metrics, context: &RequestContext, kind: Kind, error: &Error) {
+fn note_failure(call: Call<'_>, error: &Error) {
     use ErrorKind::{Busy, Cancelled, Internal, OutcomeUnknown, StorageFull, Unavailable};
     static WARNED_IN: AtomicU64 = AtomicU64::new(0);
+    let (metrics, context, kind) = (&call.gateway.metrics, call.context, call.activity.kind());
     let period = now_ms() / WARNING_SPACING_MS;
 
     // It has cost its client nothing.
     if matches!(kind, Kind::Trial) {
         return;
     }
-    let has_timed_out = error.kind == Cancelled && context.is_expired();
+    let has_timed_out = error.kind == Cancelled
+        && context.is_expired()
+        && !call.is_transfer.load(Ordering::Relaxed);
     let is_ours = has_timed_out
         || matches!(error.kind, Internal | OutcomeUnknown | StorageFull | Unavailable)
             && !error.over_quota;

@@ -5,6 +5,8 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU32};
 use std::time::Duration;
 
 /// For how many usual requests one counts. A put takes two or three times as long as a get.
@@ -18,6 +20,22 @@ const STEP_PARTS: u32 = 16;
 /// When a request began, in milliseconds that wrap round, and its permits.
 #[derive(Clone, Copy)]
 pub(crate) struct Ticket(u32, u32);
+
+/// A request's ticket, if it has one, which any of its steps may take.
+#[derive(Default)]
+pub(crate) struct HeldTicket(AtomicU32, AtomicU8);
+
+impl HeldTicket {
+    pub(crate) fn set(&self, Ticket(began_ms, permits): Ticket) {
+        self.0.store(began_ms, Relaxed);
+        self.1.store(permits.try_into().expect("starting a request takes few permits"), Relaxed);
+    }
+
+    pub(crate) fn take(&self) -> Option<Ticket> {
+        let permits = self.1.swap(0, Relaxed);
+        (permits > 0).then(|| Ticket(self.0.load(Relaxed), permits.into()))
+    }
+}
 
 pub(crate) struct Count {
     pub(crate) permits: u32,

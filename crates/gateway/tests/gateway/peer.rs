@@ -127,7 +127,7 @@ impl Upload<'_> {
 
 pub(crate) struct Download {
     stream: ClientStream,
-    head: GetStart,
+    pub(crate) head: GetStart,
 }
 
 impl Download {

@@ -99,6 +99,17 @@ async fn p5_g_a_chunk_that_has_got_into_a_full_table_does_not_wait_behind_those_
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn o_38_a_large_downloads_head_does_not_wait_for_its_blocks() {
+    let (cluster, peer) = Cluster::start(Plan::default()).await;
+    let body = random_bytes(MIB);
+    peer.put("a", &body).await.unwrap();
+    cluster.relays.iter().for_each(|relay| relay.set(State::Paused));
+    let download = peer.start(get("a")).await.unwrap();
+    assert_eq!(download.head.end, MIB as u64);
+    assert_eq!(cluster.metric("downloaded_bytes_total").await, 0.0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_download_with_no_credit_still_gets_its_head() {
     let (cluster, peer) = Cluster::start(Plan::default()).await;
     peer.put("a", b"bytes").await.unwrap();

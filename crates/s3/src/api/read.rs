@@ -90,8 +90,11 @@ pub(super) async fn get_object(
     // An error in mid-body closes the connection short of its Content-Length (P4.g).
     let lease = Arc::clone(&caller.client);
     let is_long = download.info().size > SMALL_BYTES;
-    let mut pieces =
-        download.into_blocks().map_err(io::Error::from).inspect(move |_| _ = &lease).boxed();
+    let mut blocks = download.into_blocks();
+    // The description may come ahead of the bytes, and only until the status is sent can a failure be told.
+    let first = if is_long { blocks.try_next().await.map_err(to_s3)? } else { None };
+    let blocks = futures::stream::iter(first.map(Ok)).chain(blocks);
+    let mut pieces = blocks.map_err(io::Error::from).inspect(move |_| _ = &lease).boxed();
     if let Some(url) = url.filter(|_| is_long) {
         pieces = url.until_revoked(pieces, DOWNLOAD_OVERTIME, io::Error::other);
     }
