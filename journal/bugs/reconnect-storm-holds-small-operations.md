@@ -6,7 +6,7 @@
 
 **Cause.** Each transfer that resumed took a place in the window for small work. It did not end, so it kept that for four usual requests, and its connection's small gets queued behind it.
 
-**Fix.** A transfer gives its place up as soon as it is known to be one. Those that resume take their turns apart from their client's small operations.
+**Fix.** A transfer gives its place up as soon as it is known to be one. Large uploads, and downloads that resume, take their turns to begin apart from their client's small operations. No test shows that second change by itself.
 
 **Test.** The storms of the simulator's `--only-load`, with the mutant `transfer-stays-in-the-window`.
 

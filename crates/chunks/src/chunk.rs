@@ -22,16 +22,16 @@ use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
 use keelhaul_model::{
     BLOCK_SIZE, Epoch, Error, ErrorKind, GroupId, NameHash, NodeId, Priority, now_ms,
 };
-use keelhaul_mux::{Block, Lease};
+use keelhaul_mux::{Block, Lease, await_peer};
 use keelhaul_queue::{RequestContext, overloaded};
 use parking_lot::Mutex;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::client::StorageClient;
 use crate::coded::{Pieces, Reservation};
-use crate::copies::{CaughtUp, Copies};
-use crate::held_back::{are_backed_up, await_held_back, is_network_full};
-use crate::node::{Node, recent_latency};
+use crate::copies::Copies;
+use crate::held_back::{are_backed_up, await_together, is_network_full};
+use crate::node::{CaughtUp, Node, recent_latency};
 use crate::patience::Patience;
 use crate::quorum::SealRule;
 use crate::round::wait_for_round;
@@ -151,13 +151,14 @@ impl Destination {
         let mut chunk = self.new_chunk(group, Scheme::Copies, origin);
         grow(&mut chunk, blocks);
         let (group, step) =
-            (topology.group(group)?, self.storage.scope.for_step().with_priority(priority));
+            (topology.group(group)?, self.storage.scope.clone().with_priority(priority));
         let append = append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch, None)));
         let seals = nodes.into_iter().map(|node| {
             let (step, append, blocks) = (step.clone(), append.clone(), blocks.to_vec());
             (node.clone(), async move { node.append(&step, append, blocks, None).await })
         });
-        let rule = SealRule { group, quorum: topology.quorum(), late_timeout: STALL };
+        let is_bulk = !priority.is_small();
+        let rule = SealRule { group, quorum: topology.quorum(), late_timeout: STALL, is_bulk };
         self.storage.seal(rule, seals).await.map(|()| chunk)
     }
 
@@ -171,15 +172,16 @@ impl Destination {
     ) -> Result<Chunk, Error> {
         let (StorageClient { shared, scope, .. }, began) = (&self.storage, Instant::now());
         let hedging = &shared.write_hedging;
-        let (late, group) = loop {
-            if let Ok(written) = timeout(hedging.delay(), &mut first).await {
-                return written.inspect(|_| hedging.record(began.elapsed()));
-            }
+        let (late, overdue, group) = loop {
+            let overdue = match await_peer(hedging.delay(), &mut first).await {
+                Ok(written) => return written.inspect(|_| hedging.record(began.elapsed())),
+                Err(overdue) => overdue,
+            };
             let late = scope.waits.nodes();
             if let Some(group) =
                 topology.choose_group_instead(first_group, &late).filter(|_| hedging.permits())
             {
-                break (late, group);
+                break (late, overdue, group);
             }
         };
         shared.metrics.hedged_writes.inc();
@@ -191,7 +193,7 @@ impl Destination {
             }
             Either::Right((Ok(chunk), _)) => {
                 let late = late.into_iter().filter_map(|id| topology.node(id).ok());
-                late.for_each(|node| node.seals.was_late(Instant::now()));
+                late.for_each(|node| node.seal_was_late(overdue));
                 Ok(chunk)
             }
             Either::Left((Err(_), second)) => second.await,
@@ -217,9 +219,9 @@ impl Destination {
     pub(crate) fn abandon(&self, chunk: &Chunk, nodes: Box<[Arc<Node>]>) {
         let request = Operation::Abandon(Abandon { id: chunk.id });
         let scope = self.storage.scope.clone().with_priority(Priority::Background);
-        self.storage.run_background_request(STALL, async move {
+        self.storage.run_in_background(async move {
             let abandon = |node| Node::call(node, &scope, request.clone(), Vec::new());
-            join_all(nodes.iter().map(Arc::as_ref).map(abandon)).await;
+            _ = await_peer(STALL, join_all(nodes.iter().map(Arc::as_ref).map(abandon))).await;
         });
     }
 
@@ -395,7 +397,8 @@ impl OpenChunk {
         let StorageClient { shared, scope, .. } = &self.destination.storage;
         shared.metrics.coded_bytes.inc_by((self.chunk.size - before).into());
         let is_quick = |node: &Arc<Node>| {
-            recent_latency(&node.seals).is_some_and(|it| it < QUICK_SEAL) && !node.is_held_back()
+            recent_latency(&node.seals).is_some_and(|it| it < QUICK_SEAL)
+                && node.held_back_bytes().is_none()
         };
         if is_sealed_next && self.copies.in_flight() == 0 && self.nodes.iter().all(is_quick) {
             pieces.last = Some(Arc::new((cells, reservation)));
@@ -474,10 +477,12 @@ impl OpenChunk {
         let storage = &self.destination.storage;
         // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
         let lag = self.copies.lag(storage.shared.config.replica_lag);
-        let members = self.copies.close();
+        let (usual_lag, members) = (self.copies.lag(Duration::ZERO), self.copies.close());
         let mut late_timeout = if self.copies.is_degraded() { Duration::ZERO } else { lag };
-        if !late_timeout.is_zero() && !storage.scope.context.priority.is_small() {
-            late_timeout = Box::pin(await_held_back(&members, |it| it.is_held_back(), lag)).await;
+        let is_bulk = !storage.scope.context.priority.is_small();
+        if is_bulk && !self.copies.is_degraded() {
+            let together = await_together(&members, self.copies.quorum(), usual_lag);
+            late_timeout = lag.saturating_sub(Box::pin(together).await);
         }
         let (mut tries, began) = (0, Instant::now());
         loop {
@@ -485,13 +490,13 @@ impl OpenChunk {
             let topology = storage.topology();
             let group = topology.group(self.chunk.group)?;
             let seals = members.iter().cloned().filter_map(|(node, caught_up)| {
-                let (request, scope) = (self.seal_for(node.id, group)?, storage.scope.for_step());
+                let (request, scope) = (self.seal_for(node.id, group)?, storage.scope.clone());
                 let last = self.pieces.as_ref().and_then(|it| it.last.clone());
                 Some((node.clone(), seal_after(caught_up, node, scope, request, last)))
             });
             let quorum =
                 if self.pieces.is_some() { coded_quorum(self.scheme()) } else { topology.quorum() };
-            let rule = SealRule { group, quorum, late_timeout };
+            let rule = SealRule { group, quorum, late_timeout, is_bulk };
             match storage.seal(rule, Vec::from_iter(seals).into_iter()).await {
                 Ok(()) => break,
                 Err(error) if error.kind == ErrorKind::StaleEpoch && tries + 1 < MAX_TRIES => {

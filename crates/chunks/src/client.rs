@@ -1,6 +1,7 @@
 //! What all of a process's reads and writes of chunks share.
 
 use std::future::ready;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -22,12 +23,12 @@ use crate::cache::Cache;
 use crate::coded::StripePool;
 use crate::guess::Guessing;
 use crate::hedge::Hedging;
+use crate::held_back::are_behind;
 use crate::link::{Linker, mux_config};
 use crate::link_limit::{LinkLimit, most_links};
 use crate::metrics::Metrics;
 use crate::node::{Node, recent_latency};
 use crate::scope::RequestScope;
-use crate::timers::REQUEST_TIMEOUT;
 use crate::topology::Topology;
 use crate::waits::Waits;
 
@@ -179,7 +180,7 @@ impl StorageClient {
     /// Opens a stream to the storage node with this id. It is served as bulk.
     pub async fn open(&self, node: NodeId, open: Open) -> Result<ClientStream, Error> {
         let node = self.topology().node(node)?;
-        timeout(REQUEST_TIMEOUT, node.open(open)).await.map_err(|_| node.timed_out())?
+        node.in_queue(pin!(node.open(open))).await.map_err(for_client)?
     }
 
     /// Sends that node a small request, which no bulk delays, and gives its answer.
@@ -282,6 +283,13 @@ impl StorageClient {
         known.clone()
     }
 
+    /// Whether bulk would wait on its way to the disks, by the nodes of one group.
+    pub(crate) fn is_behind(&self) -> bool {
+        let topology = self.topology();
+        let group = topology.choose_group(false).and_then(|it| topology.group(it));
+        group.is_ok_and(|it| are_behind(&topology.writers(it)))
+    }
+
     pub(crate) fn hedging(&self, priority: Priority) -> &Hedging {
         if priority.is_small() { &self.shared.small_hedging } else { &self.shared.bulk_hedging }
     }
@@ -292,18 +300,14 @@ impl StorageClient {
         let _ = timeout(MAP_TIMEOUT, maps.wait_for(|map| map.epoch > epoch)).await;
     }
 
-    /// Runs work that nobody waits for, and that the keeper would make up for: so when there is
-    /// no room or no more time for it, it is dropped.
-    pub(crate) fn run_background_request(
-        &self,
-        limit: Duration,
-        background_request: impl Future<Output = ()> + Send + 'static,
-    ) {
+    /// Runs work that nobody waits for, and that ends by itself. The keeper would make up for it, so when
+    /// there is no room for it, it is dropped.
+    pub(crate) fn run_in_background(&self, work: impl Future + Send + 'static) {
         if let Ok(runtime) = tokio::runtime::Handle::try_current()
             && let Ok(permit) = self.shared.background_requests.clone().try_acquire_owned()
         {
             runtime.spawn(async move {
-                let _ = timeout(limit, background_request).await;
+                work.await;
                 drop(permit);
             });
         }

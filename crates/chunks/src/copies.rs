@@ -5,22 +5,22 @@
 //! the race until a quorum has sealed. So mistaking a hiccup for a failure never leaves the chunk
 //! one real failure away from being lost.
 
-use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared};
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::{Error, NodeId};
-use keelhaul_mux::Block;
+use keelhaul_mux::{Block, Overdue, PeerTimer, Turn};
 use parking_lot::Mutex;
-use tokio::time::{Instant, Sleep, sleep};
+use tokio::time::Instant;
 
 use crate::client::StorageClient;
-use crate::node::{Node, Opening, Preference};
+use crate::held_back::turn_of_laggards;
+use crate::node::{CaughtUp, Node, Opening, Preference};
 use crate::patience::Patience;
 use crate::scope::RequestScope;
 
@@ -30,8 +30,8 @@ const LAG_IN_WRITES: u32 = 8;
 /// A timer cannot wait for less.
 const TICK: Duration = Duration::from_millis(1);
 
-/// Resolves when a replica has answered all its appends.
-pub(crate) type CaughtUp = Shared<BoxFuture<'static, Result<(), Error>>>;
+/// The replicas that have used up their time.
+type Laggards = (Vec<NodeId>, Overdue);
 
 pub(crate) struct Copies {
     /// Those that have refused nothing.
@@ -42,7 +42,7 @@ pub(crate) struct Copies {
     majority: u8,
     /// Set while a member has answered fewer appends than the majority has: by when it must have
     /// answered `catch_up_to` of them.
-    catch_up: Option<Pin<Box<Sleep>>>,
+    catch_up: Option<Box<PeerTimer>>,
     catch_up_to: u32,
     /// When the appends that the majority is working on were started, roughly.
     busy_since: Instant,
@@ -57,7 +57,7 @@ struct Holdup {
     /// is idle would the upload be faster without the laggards.
     witness: (Arc<Node>, Duration),
     /// When the first laggard will have used up the upload's patience, at the earliest.
-    timer: Pin<Box<Sleep>>,
+    timer: PeerTimer,
 }
 
 struct Member {
@@ -96,6 +96,10 @@ impl Copies {
             holdup,
             is_degraded,
         }
+    }
+
+    pub(crate) fn quorum(&self) -> usize {
+        self.quorum.into()
     }
 
     /// Whether a replica has failed, or fallen behind.
@@ -184,7 +188,7 @@ impl Copies {
             }
         {
             self.is_degraded = true;
-            self.leave_behind(&laggards, storage, patience.lock().get_or_insert_default());
+            self.leave_behind(laggards, storage, patience.lock().get_or_insert_default());
         }
         Ok(self.in_flight() < before)
     }
@@ -200,7 +204,7 @@ impl Copies {
 
     /// Gives the replicas that have not answered an append that the majority answered `lag` ago. When
     /// the majority is slow too, the lag stretches: early seals would only add to an overload.
-    fn poll_lag(&mut self, lag: Duration, context: &mut Context<'_>) -> Poll<Vec<NodeId>> {
+    fn poll_lag(&mut self, lag: Duration, context: &mut Context<'_>) -> Poll<Laggards> {
         let counts = || self.members.iter().map(|member| member.answered);
         let has_majority =
             |count: &u32| counts().filter(|other| other >= count).count() >= self.majority.into();
@@ -209,12 +213,15 @@ impl Copies {
             self.busy_since = Instant::now();
         }
         if let Some(target) = by_majority.filter(|_| by_majority > least) {
-            let deadline = self.catch_up.get_or_insert_with(|| {
+            let timer = self.catch_up.get_or_insert_with(|| {
                 self.catch_up_to = target;
-                Box::pin(sleep(lag.max(2 * self.busy_since.elapsed())))
+                Box::new(PeerTimer::new(lag.max(2 * self.busy_since.elapsed())))
             });
-            let laggards = self.members.iter().filter(|member| member.answered < self.catch_up_to);
-            return deadline.as_mut().poll(context).map(|()| laggards.map(Member::id).collect());
+            timer.raise_limit(lag);
+            let lags = |member: &Member| member.answered < self.catch_up_to;
+            let turn = || turn_of_laggards(self.members.iter().map(|it| (&it.node, lags(it))));
+            let laggards = self.members.iter().filter(|it| lags(it)).map(Member::id);
+            return timer.poll(context, turn).map(|overdue| (laggards.collect(), overdue));
         }
         Poll::Pending
     }
@@ -226,7 +233,7 @@ impl Copies {
         patience: &Mutex<Option<Box<Patience>>>,
         is_blocked: impl FnOnce() -> bool,
         context: &mut Context<'_>,
-    ) -> Poll<Vec<NodeId>> {
+    ) -> Poll<Laggards> {
         let laggards = || self.members.iter().filter(|member| member.appends.is_some());
         let idle = || self.members.iter().filter(|member| member.appends.is_none());
         let is_uneven = laggards().next().is_some() && idle().count() >= self.majority.into();
@@ -237,8 +244,9 @@ impl Copies {
         }
         let (now, mut patience) = (Instant::now(), patience.lock());
         let patience = patience.get_or_insert_default();
-        if let Some(Holdup { laggards, witness: (witness, idle_time), .. }) = earlier.as_deref() {
-            let delay = witness.idle_time(now).saturating_sub(*idle_time);
+        if let Some(Holdup { laggards, witness: (witness, idle_time), timer }) = earlier.as_deref()
+        {
+            let delay = witness.idle_time(now).saturating_sub(*idle_time).min(timer.spent());
             laggards.iter().for_each(|&node| patience.charge(node, delay, now));
         }
         let witness = idle().map(|member| &member.node).max_by_key(|node| node.write_time());
@@ -246,19 +254,22 @@ impl Copies {
         let mut laggards = Vec::from_iter(laggards().map(Member::id));
         let left_for = |node: &NodeId| patience.left_for(*node, lag, now);
         let left = laggards.iter().map(left_for).min().unwrap_or_default();
-        if left < TICK {
-            laggards.retain(|node| left_for(node) < TICK);
-            return Poll::Ready(laggards);
+        let mut timer = PeerTimer::new(if left < TICK { Duration::ZERO } else { left });
+        if let Poll::Ready(overdue) = timer.poll(context, || Turn::Peers) {
+            laggards.retain(|node| left_for(node) < left + TICK);
+            return Poll::Ready((laggards, overdue));
         }
-        let (witness, timer) = ((witness.clone(), witness.idle_time(now)), Box::pin(sleep(left)));
-        let holdup = self.holdup.insert(Box::new(Holdup { laggards, witness, timer }));
-        if holdup.timer.as_mut().poll(context).is_ready() {
-            context.waker().wake_by_ref();
-        }
+        let witness = (witness.clone(), witness.idle_time(now));
+        self.holdup = Some(Box::new(Holdup { laggards, witness, timer }));
         Poll::Pending
     }
 
-    fn leave_behind(&self, laggards: &[NodeId], storage: &StorageClient, patience: &mut Patience) {
+    fn leave_behind(
+        &self,
+        (laggards, overdue): Laggards,
+        storage: &StorageClient,
+        patience: &mut Patience,
+    ) {
         let now = Instant::now();
         for Member { node, on_probation, .. } in
             self.members.iter().filter(|member| laggards.contains(&member.id()))
@@ -268,7 +279,7 @@ impl Copies {
             if node.write_preference(now) == Preference::Good {
                 tracing::warn!(node = node.name, "leaving a lagging replica behind");
             }
-            node.seals.eject(Duration::MAX, now);
+            node.was_left_behind(overdue);
             if *on_probation {
                 node.failed_a_write();
             }

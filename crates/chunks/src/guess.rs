@@ -11,10 +11,11 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Chunk, ChunkId, ReadLatest};
 use keelhaul_model::limits::SMALL_BYTES;
 use keelhaul_model::{BLOCK_SIZE, GroupId, NameHash, Priority, RetryBudget};
+use keelhaul_mux::await_peer;
 use keelhaul_mux::{Account, Answer, Asked, Block, Lease};
 use prost::Message;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::Instant;
 
 use crate::client::StorageClient;
 use crate::node::{Node, Preference, Timer};
@@ -132,11 +133,8 @@ impl EarlyRead {
             return None;
         }
         let _watched = (wanted.scope.waits.call(node.id), Timer::start(&node.reads));
-        let limit = wanted.scope.context.step_deadline(hedging.delay());
-        let Ok(answer) = timeout_at(limit, asked).await else {
-            node.reads.was_late(Instant::now());
-            return None;
-        };
+        let answer = wanted.scope.unless_expired(await_peer(hedging.delay(), asked)).await?;
+        let answer = answer.inspect_err(|late| node.read_was_late(*late)).ok()?;
         let Answer { bytes, mut blocks } = answer.ok()?;
         ChunkId::decode(bytes).ok().filter(|id| wanted.chunk.id == Some(*id))?;
         blocks.truncate(lease.pages() as usize);

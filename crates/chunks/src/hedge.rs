@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use keelhaul_model::RetryBudget;
-use keelhaul_mux::Latency;
+use keelhaul_mux::{Latency, Overdue, await_peer};
 use parking_lot::Mutex;
 
 use crate::timers::SUSPECT_AFTER;
@@ -44,6 +45,28 @@ impl Hedging {
     /// that made every read late would triple itself.
     pub(crate) fn further_delay(&self) -> Duration {
         (2 * self.latency.lock().hedge_delay()).max(SUSPECT_AFTER)
+    }
+
+    /// Waits for `read`, until it is time for a hedge that takes so many `reads`, and that has its `place`.
+    /// The first delay is not enough if the network `is_full`.
+    pub(crate) async fn wait<F: Future + Unpin, P>(
+        &self,
+        mut read: F,
+        is_full: impl FnOnce() -> bool,
+        reads: usize,
+        place: impl Future<Output = P>,
+    ) -> Result<F::Output, (Overdue, P)> {
+        let mut result = await_peer(self.delay(), &mut read).await;
+        if result.is_err() && (is_full() || !(0..reads).all(|_| self.permits())) {
+            result = await_peer(self.further_delay(), &mut read).await;
+        }
+        match result {
+            Ok(output) => Ok(output),
+            Err(late) => match select(read, Box::pin(place)).await {
+                Either::Left((output, _)) => Ok(output),
+                Either::Right((place, _)) => Err((late, place)),
+            },
+        }
     }
 
     /// Whether a read that has passed the delay may be hedged now.

@@ -10,8 +10,10 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Chunk, Extent, Find, Found};
 use keelhaul_model::column::{Column, Holder};
 use keelhaul_mux::Account;
+use keelhaul_mux::await_peer;
 use prost::Message;
-use tokio::time::{Instant, timeout};
+use std::pin::pin;
+use tokio::time::Instant;
 
 use crate::chunk::coded_quorum;
 use crate::client::StorageClient;
@@ -132,7 +134,7 @@ impl StorageClient {
         if let Ok(node) = self.topology().node(node)
             && (!silence_is_yes || node.read_preference(Instant::now()) < Preference::Down)
             && let Ok(Ok(answer)) =
-                timeout(patience, node.call(&self.scope, find, Vec::new())).await
+                await_peer(patience, pin!(node.call(&self.scope, find, Vec::new()))).await
         {
             held = Found::decode(answer).unwrap_or_default().held.into_iter();
         }

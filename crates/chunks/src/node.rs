@@ -1,20 +1,25 @@
 //! One storage node, as its callers see it.
 
+use std::mem;
 use std::ops::RangeInclusive;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{BoxFuture, Shared, poll_immediate};
+use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::chunk::Appended;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind, NodeId};
 use keelhaul_mux::{
     Answer, Block, ClientStream, Connection, Cooldown, Credit, Health, Latency, Lease, Line, Open,
+    Overdue, PeerTimer, Turn, await_peer,
 };
-use keelhaul_queue::{FairQueue, Permit};
+use keelhaul_queue::{FairQueue, Permit, RequestContext};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::OnceCell;
@@ -34,7 +39,7 @@ const WRITE_PERMITS: u32 = 256;
 /// to a node, and another tenant's write waits for no more than those.
 const BLOCKS_PER_PERMIT: u32 = 8;
 
-/// Enough to keep a node busy. More would only hold memory while they queued, until every stream's
+/// Enough to keep a node busy, at one for each 256 KiB. More would only hold memory while they queued, until every stream's
 /// share was a page or two and each byte cost twice as much to read.
 const BULK_READ_PERMITS: u32 = 48;
 const SMALL_READ_PERMITS: u32 = 128;
@@ -46,6 +51,9 @@ const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::f
 /// node's first answer share one: with a place each, a chunk that had got into a full table would wait
 /// behind those that wait for its room.
 pub(crate) type Opening = Arc<OnceCell<Permit>>;
+
+/// Resolves when a replica has answered all its appends.
+pub(crate) type CaughtUp = Shared<BoxFuture<'static, Result<(), Error>>>;
 
 /// How willing we are to use a storage node. Better is less.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,7 +69,8 @@ pub(crate) struct Node {
     pub(crate) id: NodeId,
     pub(crate) name: String,
     pub(crate) address: String,
-    /// Reads and seals are judged apart, because a disk that is slow to sync may still read well.
+    /// Reads and seals are judged apart, because a disk that is slow to sync may still read well. Lateness is
+    /// noted through the methods that take an [`Overdue`].
     pub(crate) reads: Health,
     pub(crate) seals: Health,
     unwritable: Cooldown,
@@ -76,6 +85,8 @@ pub(crate) struct Node {
     pub(crate) line: Arc<Link<Line>>,
     bulk_link: Arc<Link<Connection>>,
     writes_in_flight: AtomicU32,
+    /// How many bulk writes it has taken. It wraps.
+    bulk_answers: AtomicU32,
     /// A bulk read waits here before it takes memory, and only for the node that it will ask first.
     /// A small read waits in each attempt, and can thus be hedged meanwhile.
     pub(crate) read_queue: FairQueue,
@@ -93,6 +104,7 @@ pub(crate) struct Node {
 #[derive(Default)]
 struct BulkWrites {
     latency: Latency<16>,
+    latest: Duration,
     in_flight: u32,
     /// For how long there had been none, in all, when the latest began.
     idle_time: Duration,
@@ -115,6 +127,7 @@ impl Node {
             line: Link::new(linker.clone(), &entry.name, &entry.address),
             bulk_link: Link::new(linker.clone(), &entry.name, &entry.address),
             writes_in_flight: AtomicU32::new(0),
+            bulk_answers: AtomicU32::new(0),
             read_queue: FairQueue::new([SMALL_READ_PERMITS, BULK_READ_PERMITS]),
             write_queue: FairQueue::new([WRITE_PERMITS; 2]),
             growth_waits: GrowthWaits::default(),
@@ -143,9 +156,11 @@ impl Node {
         self.writes_in_flight.load(Relaxed)
     }
 
-    /// How long its bulk writes have taken of late, queueing included.
+    /// How long its bulk writes have taken of late, queueing included. The mean is slow to show a queue that has
+    /// just formed, so the latest counts too.
     pub(crate) fn write_time(&self) -> Duration {
-        self.bulk_writes.lock().latency.mean()
+        let writes = self.bulk_writes.lock();
+        writes.latency.mean().max(writes.latest / 4)
     }
 
     /// A clock that runs only while the node has none of this process's bulk writes to answer.
@@ -181,9 +196,37 @@ impl Node {
         self.line.is_down() || self.bulk_link.is_down()
     }
 
-    /// Whether its bulk is slow because we hold that back, for a network that is full.
-    pub(crate) fn is_held_back(&self) -> bool {
-        self.bulk_link.peek().is_some_and(|it| it.is_held_back())
+    /// The bytes that its bulk link has lately carried, if that waits at this end, and is moving.
+    pub(crate) fn held_back_bytes(&self) -> Option<u64> {
+        self.bulk_link.peek().filter(Connection::is_held_back)?.moving_bytes()
+    }
+
+    /// A hedge of so many `blocks` of bulk waits its turn like any read. If every node has its fill of ours, they
+    /// are late for our own link, and hedges would only make them later.
+    pub(crate) async fn place_for_hedge(
+        &self,
+        context: &RequestContext,
+        blocks: u32,
+    ) -> Option<Permit> {
+        match context.priority.is_small() {
+            true => None,
+            false => Some(self.read_queue.acquire(context, blocks.div_ceil(CELL_BLOCKS)).await),
+        }
+    }
+
+    /// Another node has served a read that this one had been given its time for.
+    pub(crate) fn read_was_late(&self, _: Overdue) {
+        self.reads.was_late(Instant::now());
+    }
+
+    /// A chunk has been sealed without it.
+    pub(crate) fn seal_was_late(&self, _: Overdue) {
+        self.seals.was_late(Instant::now());
+    }
+
+    /// An upload goes on without it.
+    pub(crate) fn was_left_behind(&self, _: Overdue) {
+        self.seals.eject(Duration::MAX, Instant::now());
     }
 
     fn preference(&self, health: &Health, now: Instant) -> Preference {
@@ -209,7 +252,11 @@ impl Node {
         operation: Operation,
         body: Vec<Block>,
     ) -> Result<Bytes, Error> {
-        Ok(self.exchange(scope, scope.request(operation), body, None).await?.bytes)
+        let request = scope.request(operation);
+        if scope.context.priority.is_small() {
+            return Ok(self.ask(request, body, None).await?.bytes);
+        }
+        Ok(Box::pin(self.transfer(request, body, None)).await?.bytes)
     }
 
     /// The node may send a block for each of `pages` at once, so it never waits for our client.
@@ -219,32 +266,78 @@ impl Node {
         operation: Operation,
         pages: Lease,
     ) -> Result<Answer, Error> {
-        self.exchange(scope, scope.request(operation), Vec::new(), Some(pages)).await
+        self.exchange(scope, operation, Vec::new(), Some(pages)).await
     }
 
+    /// One read or write, for which the node has [`REQUEST_TIMEOUT`].
     async fn exchange(
         &self,
         scope: &RequestScope,
+        operation: Operation,
+        body: Vec<Block>,
+        pages: Option<Lease>,
+    ) -> Result<Answer, Error> {
+        if !scope.context.priority.is_small() {
+            // It is told of no deadline, since blocks and credit may follow much later. It hears if we give up.
+            return Box::pin(self.transfer(scope.request(operation), body, pages)).await;
+        }
+        let asked = pin!(self.ask(scope.for_step().request(operation), body, pages));
+        await_peer(REQUEST_TIMEOUT, asked).await.map_err(|late| self.timed_out(late))?
+    }
+
+    async fn ask(
+        &self,
         request: Bytes,
         body: Vec<Block>,
         pages: Option<Lease>,
     ) -> Result<Answer, Error> {
-        if scope.context.priority.is_small() {
-            let asked = self.line.connection().await?.call(request, body, pages);
-            return asked.await.map_err(|error| self.error(error));
-        }
-        let most = pages.as_ref().map_or(0, Lease::pages) as usize;
+        let asked = self.line.connection().await?.call(request, body, pages);
+        asked.await.map_err(|error| self.error(error))
+    }
+
+    async fn transfer(
+        &self,
+        request: Bytes,
+        body: Vec<Block>,
+        pages: Option<Lease>,
+    ) -> Result<Answer, Error> {
+        let (has_body, most) = (!body.is_empty(), pages.as_ref().map_or(0, Lease::pages) as usize);
         let credit = pages.map_or(Credit::None, Credit::Exactly);
-        Box::pin(async {
-            let stream = self.open(Open { request, body, end: Some(Bytes::new()), credit }).await?;
-            let bytes = stream.answer().await.map_err(|error| self.error(error))?;
-            let mut blocks = Vec::with_capacity(most);
-            if most > 0 {
-                stream.recv_many(&mut blocks, most).await.map_err(|error| self.error(error))?;
-            }
-            Ok(Answer { bytes, blocks })
-        })
-        .await
+        let open = Open { request, body, end: Some(Bytes::new()), credit };
+        let stream = self.in_queue(pin!(self.open(open))).await??;
+        // A node that is behind takes blocks in turn, and may keep these waiting for their credit.
+        let (mut turn, mut is_working) = (stream.turns(), self.watch_work());
+        let turn = || if has_body && is_working() { Turn::Ours } else { turn() };
+        let answer = PeerTimer::new(REQUEST_TIMEOUT).wait(turn, pin!(stream.answer())).await;
+        let bytes =
+            answer.map_err(|late| self.timed_out(late))?.map_err(|error| self.error(error))?;
+        self.bulk_answers.fetch_add(u32::from(most == 0), Relaxed);
+        let mut blocks = Vec::with_capacity(most);
+        if most > 0 {
+            stream.recv_many(&mut blocks, most).await.map_err(|error| self.error(error))?;
+        }
+        Ok(Answer { bytes, blocks })
+    }
+
+    /// Waits behind our other requests to the node, for as long as it is getting through those.
+    pub(crate) async fn in_queue<F: Future + Unpin>(
+        &self,
+        mut place: F,
+    ) -> Result<F::Output, Error> {
+        if let Some(place) = poll_immediate(&mut place).await {
+            return Ok(place);
+        }
+        let mut is_working = self.watch_work();
+        let turn = || Turn::ours_if(is_working() || self.held_back_bytes().is_some());
+        Box::pin(PeerTimer::new(REQUEST_TIMEOUT).wait(turn, place))
+            .await
+            .map_err(|it| self.timed_out(it))
+    }
+
+    /// Gives what tells whether the node has taken a bulk write, since it was last asked.
+    fn watch_work(&self) -> impl FnMut() -> bool {
+        let mut seen = self.bulk_answers.load(Relaxed);
+        move || mem::replace(&mut seen, self.bulk_answers.load(Relaxed)) != seen
     }
 
     /// Sends a seal that has no blocks.
@@ -270,7 +363,8 @@ impl Node {
     ) -> Result<(), Error> {
         let write = Write::begin(self, scope);
         if let Some(place) = &opening {
-            place.get_or_init(|| self.opening_queue.acquire(&scope.context, weight(&body))).await;
+            let acquire = || self.opening_queue.acquire(&scope.context, weight(&body));
+            self.in_queue(pin!(place.get_or_init(acquire))).await?;
         }
         let mut give_up_at = None;
         loop {
@@ -297,7 +391,7 @@ impl Node {
     async fn queue_write(&self, scope: &RequestScope, body: &[Block]) -> Result<Permit, Error> {
         let is_bulk_seal = body.is_empty() && !scope.context.priority.is_small();
         let queue = if is_bulk_seal { &self.seal_queue } else { &self.write_queue };
-        let permit = queue.acquire(&scope.context, weight(body)).await;
+        let permit = self.in_queue(pin!(queue.acquire(&scope.context, weight(body)))).await?;
         if scope.context.is_expired() {
             return Err(Error::new(ErrorKind::TimedOut, format!("in the queue for {}", self.name)));
         }
@@ -310,7 +404,7 @@ impl Node {
         operation: Operation,
         body: Vec<Block>,
     ) -> Result<(), Error> {
-        let answer = self.call(scope, operation, body).await?;
+        let answer = self.exchange(scope, operation, body, None).await?.bytes;
         let is_crowded = Appended::decode(answer).is_ok_and(|answer| answer.is_crowded);
         self.is_crowded.store(is_crowded, Relaxed);
         Ok(())
@@ -325,8 +419,8 @@ impl Node {
         Error { reason: format!("{}: {}", self.name, error.reason), ..error }
     }
 
-    pub(crate) fn timed_out(&self) -> Error {
-        Error::new(ErrorKind::Unavailable, format!("{} did not answer in time", self.name))
+    pub(crate) fn timed_out(&self, _: Overdue) -> Error {
+        Error::new(ErrorKind::TimedOut, format!("{} did not answer in time", self.name))
     }
 }
 
@@ -356,7 +450,9 @@ impl<'a> Write<'a> {
 
     fn succeed(self) {
         if self.is_bulk {
-            self.node.bulk_writes.lock().latency.record(self.started.elapsed());
+            let writes = &mut *self.node.bulk_writes.lock();
+            writes.latest = self.started.elapsed();
+            writes.latency.record(writes.latest);
         }
     }
 }

@@ -1,19 +1,20 @@
 //! The rule for when a chunk counts as durable (P1).
 
+use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::future::{Either, select};
+use futures::{Stream, StreamExt};
 use keelhaul_model::cluster::Group;
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::SmallUnordered;
-use tokio::time::{Instant, sleep, sleep_until};
+use keelhaul_mux::{PeerTimer, SmallUnordered, Turn};
+use tokio::time::Instant;
 
 use crate::client::StorageClient;
+use crate::held_back::turn_of_laggards;
 use crate::node::{Node, Timer, recent_latency};
-use crate::timers::REQUEST_TIMEOUT;
 
 /// Once the quorum has synced a chunk, the last copy gets as long again, within these bounds unless
 /// the cluster is overloaded. Wider margins leave less to repair, and let one slow disk delay
@@ -27,6 +28,42 @@ pub(crate) struct SealRule<'a> {
     pub(crate) quorum: usize,
     /// How long a late seal is kept up after the success, with any blocks that it holds.
     pub(crate) late_timeout: Duration,
+    /// Whether the seals go by the bulk links.
+    pub(crate) is_bulk: bool,
+}
+
+/// How far the seals of one chunk have got.
+struct Race {
+    /// Each with whether it has yet to answer.
+    nodes: Vec<(Arc<Node>, bool)>,
+    synced: usize,
+    is_bulk: bool,
+}
+
+impl Race {
+    fn waiting(&self) -> impl Iterator<Item = &Arc<Node>> {
+        self.nodes.iter().filter(|it| it.1).map(|it| &it.0)
+    }
+
+    fn note(
+        &mut self,
+        storage: &StorageClient,
+        node: &Node,
+        result: Result<(), Error>,
+    ) -> Result<(), Error> {
+        self.nodes.iter_mut().filter(|it| it.0.id == node.id).for_each(|it| it.1 = false);
+        result.inspect_err(|error| storage.blame(node, error))?;
+        node.seals.was_timely();
+        self.synced += 1;
+        Ok(())
+    }
+
+    fn turn(&self) -> Turn {
+        match self.is_bulk {
+            true => turn_of_laggards(self.nodes.iter().map(|(node, waits)| (node, *waits))),
+            false => Turn::Peers,
+        }
+    }
 }
 
 impl StorageClient {
@@ -41,13 +78,13 @@ impl StorageClient {
         F: Future<Output = Result<(), Error>> + Send + 'static,
     {
         assert!(rule.quorum > 0, "a chunk that no node has would count as durable");
-        let (mut waiting, mut calls) = (Vec::<Arc<Node>>::new(), SmallUnordered::default());
+        let (mut nodes, mut calls) = (Vec::<(Arc<Node>, bool)>::new(), SmallUnordered::default());
         for (node, seal) in seals.filter(|(node, _)| rule.group.members.contains(&node.id)) {
             // One disk is one copy, even if a map should list its node twice.
-            if waiting.iter().any(|other| other.id == node.id) {
+            if nodes.iter().any(|other| other.0.id == node.id) {
                 continue;
             }
-            waiting.push(node.clone());
+            nodes.push((node.clone(), true));
             calls.push(async move {
                 let timer = Timer::start(&node.seals);
                 let result = seal.await;
@@ -55,49 +92,64 @@ impl StorageClient {
                 (node, result)
             });
         }
-        let started = Instant::now();
-        let mut synced = 0;
-        let mut timer = pin!(sleep_until(self.scope.context.step_deadline(REQUEST_TIMEOUT)));
-        let mut failure: Option<Box<Error>> = None;
-        while synced + waiting.len() >= rule.quorum
-            && let Either::Left((Some((node, result)), _)) =
-                select(calls.next(), timer.as_mut()).await
-        {
-            waiting.retain(|other| other.id != node.id);
-            if let Err(error) = result {
-                self.blame(&node, &error);
-                // A stale epoch is the one failure that the caller can mend.
-                if failure.as_ref().is_none_or(|first| first.kind != ErrorKind::StaleEpoch) {
-                    failure = Some(Box::new(error));
-                }
-                continue;
+        let mut race = Race { nodes, synced: 0, is_bulk: rule.is_bulk };
+        let margin = self
+            .scope
+            .unless_expired(pin!(self.await_quorum(rule.quorum, &mut race, &mut calls)))
+            .await;
+        let mut timer = PeerTimer::new(margin.ok_or_else(too_few)??);
+        let overdue = poll_fn(|cx| {
+            while let Poll::Ready(answer) = calls.poll_next_unpin(cx) {
+                let Some((node, result)) = answer else { return Poll::Ready(None) };
+                _ = race.note(self, &node, result);
             }
-            node.seals.was_timely();
-            synced += 1;
-            if synced == rule.quorum {
-                timer.set(sleep(margin(started.elapsed(), &node)));
-            }
-        }
-        if synced < rule.quorum {
-            let too_few = || Error::new(ErrorKind::Unavailable, "too few storage nodes answered");
-            return Err(failure.map_or_else(too_few, |error| *error));
-        }
+            timer.poll(cx, || race.turn()).map(Some)
+        });
+        let overdue = overdue.await;
 
-        assert!(synced <= rule.group.members.len(), "a node that is no member has counted");
-        for node in &waiting {
-            node.seals.was_late(Instant::now());
-            self.scope.waits.excuse(node.id);
-        }
-        let mut expected = synced;
-        if !waiting.is_empty() && !rule.late_timeout.is_zero() {
-            expected += waiting.len();
-            self.shared.metrics.late_seals.inc();
-            self.run_background_request(rule.late_timeout, calls.for_each(|_| async {}));
+        assert!(race.synced <= rule.group.members.len(), "a node that is no member has counted");
+        let mut expected = race.synced;
+        if let Some(overdue) = overdue {
+            for node in race.waiting() {
+                node.seal_was_late(overdue);
+                self.scope.waits.excuse(node.id);
+            }
+            if !rule.late_timeout.is_zero() {
+                expected += race.waiting().count();
+                self.shared.metrics.late_seals.inc();
+                let (timer, rest) = (PeerTimer::new(rule.late_timeout), Box::pin(calls.count()));
+                self.run_in_background(timer.wait(move || race.turn(), rest));
+            }
         }
         if expected < rule.group.members.len() {
             self.shared.metrics.short_chunks.inc();
         }
         Ok(())
+    }
+
+    /// Gives the margin for the others. Each call ends by itself if its node does not answer.
+    async fn await_quorum(
+        &self,
+        quorum: usize,
+        race: &mut Race,
+        calls: &mut (impl Stream<Item = (Arc<Node>, Result<(), Error>)> + Unpin),
+    ) -> Result<Duration, Error> {
+        let (started, mut failure) = (Instant::now(), None::<Box<Error>>);
+        while race.synced + race.waiting().count() >= quorum
+            && let Some((node, result)) = calls.next().await
+        {
+            match race.note(self, &node, result) {
+                Ok(()) if race.synced == quorum => return Ok(margin(started.elapsed(), &node)),
+                // A stale epoch is the one failure that the caller can mend.
+                Err(error)
+                    if failure.as_ref().is_none_or(|it| it.kind != ErrorKind::StaleEpoch) =>
+                {
+                    failure = Some(Box::new(error));
+                }
+                _ => {}
+            }
+        }
+        Err(failure.map_or_else(too_few, |error| *error))
     }
 
     /// Learns what there is to learn from a write that `node` did not accept.
@@ -113,6 +165,10 @@ impl StorageClient {
             _ => node.seals.was_late(Instant::now()),
         }
     }
+}
+
+fn too_few() -> Error {
+    Error::new(ErrorKind::Unavailable, "too few storage nodes answered")
 }
 
 /// How long the last copy gets, when the quorum `took` this long and `node` completed it.

@@ -1,5 +1,6 @@
 //! One bounded read of a chunk, from whichever replica gives good blocks first.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,15 +10,14 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{Chunk, Read, RowSums};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId, Priority};
-use keelhaul_mux::{Account, Answer, Block, Lease, SmallUnordered};
+use keelhaul_mux::{Account, Answer, Block, Lease, Overdue, SmallUnordered};
 use prost::Message;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::Instant;
 
 use crate::client::{StorageClient, for_client};
 use crate::coded::Rows;
 use crate::held_back::is_network_full;
 use crate::node::{Node, Timer};
-use crate::timers::REQUEST_TIMEOUT;
 use crate::wanted::Wanted;
 
 impl StorageClient {
@@ -72,8 +72,7 @@ impl StorageClient {
     ) -> Result<Vec<Block>, Error> {
         let node = self.topology().node(node)?;
         let scope = &self.scope.clone().with_priority(Priority::Background);
-        let read = Wanted { chunk, first_block, scope }.read(&node, lease);
-        Ok(timeout(REQUEST_TIMEOUT, read).await.map_err(|_| node.timed_out())??.blocks)
+        Ok(Wanted { chunk, first_block, scope }.read(&node, lease).await?.blocks)
     }
 
     /// Asks the replicas in turn: the next one as soon as one fails, or takes unusually long.
@@ -87,34 +86,40 @@ impl StorageClient {
         let context = &wanted.scope.context;
         let hedging = self.hedging(context.priority);
         let pages = lease.pages();
-        let mut lease = Some(lease);
+        let (mut lease, mut places) = (Some(lease), Vec::new());
         let (mut untried, mut attempts) = (nodes.iter(), SmallUnordered::default());
-        let (mut overdue, mut failure): (Option<&Node>, Option<Box<Error>>) = (None, None);
+        let (mut overdue, mut failure): (Option<(&Node, Overdue)>, Option<Box<Error>>) =
+            (None, None);
         loop {
             let asked = untried.next();
             if let Some(node) = asked {
                 attempts.push(wanted.attempt(node, lease.take().ok_or(pages), account));
             }
-            let hedge_delay = if untried.len() > 0 { hedging.delay() } else { REQUEST_TIMEOUT };
-            let mut next = timeout_at(context.step_deadline(hedge_delay), attempts.next()).await;
-            let may_hedge = || untried.len() > 0 && !context.is_expired();
-            let is_held_back = || !context.priority.is_small() && is_network_full(nodes);
-            if next.is_err() && may_hedge() && (is_held_back() || !hedging.permits()) {
-                let deadline = context.step_deadline(hedging.further_delay());
-                next = timeout_at(deadline, attempts.next()).await;
-            }
+            let next = async {
+                if untried.len() == 0 {
+                    return Ok(attempts.next().await);
+                }
+                let is_full = || !context.priority.is_small() && is_network_full(nodes);
+                let next = &nodes[nodes.len() - untried.len()];
+                let answer =
+                    hedging.wait(attempts.next(), is_full, 1, next.place_for_hedge(context, pages));
+                answer.await.map_err(|(late, place)| {
+                    places.extend(place);
+                    late
+                })
+            };
+            let expired = || Error::new(ErrorKind::TimedOut, "waiting for a replica");
+            let next = wanted.scope.unless_expired(pin!(next)).await.ok_or_else(expired)?;
             match next {
                 Ok(Some((node, took, Ok(blocks)))) => {
                     hedging.record(took);
                     node.reads.was_timely();
-                    if let Some(beaten) = overdue.filter(|overdue| overdue.id != node.id) {
-                        beaten.reads.was_late(Instant::now());
+                    if let Some((beaten, late)) = overdue.filter(|it| it.0.id != node.id) {
+                        beaten.read_was_late(late);
                     }
                     return Ok(blocks);
                 }
-                _ if context.is_expired() => {
-                    return Err(Error::new(ErrorKind::TimedOut, "waiting for a replica"));
-                }
+                _ if context.is_expired() => return Err(expired()),
                 Ok(Some((_, _, Err(error)))) => {
                     tracing::debug!(%error, "a replica failed a read");
                     self.shared.metrics.failed_reads.inc();
@@ -122,11 +127,11 @@ impl StorageClient {
                         failure = Some(Box::new(error));
                     }
                 }
-                Err(_) if untried.len() > 0 => {
+                Err(late) => {
                     self.shared.metrics.hedges.inc();
-                    overdue = overdue.or(asked.map(|node| &**node));
+                    overdue = overdue.or(asked.map(|node| (&**node, late)));
                 }
-                Ok(None) | Err(_) => break,
+                Ok(None) => break,
             }
         }
         // The chunk may have moved.
@@ -171,12 +176,13 @@ impl Wanted<'_> {
         };
         let priority = scope.context.priority;
         let _watched = (scope.waits.call(node.id), Timer::start(&node.reads));
-        let step = scope.for_step();
         let _permit = match priority {
-            Priority::Small => Some(node.read_queue.acquire(&scope.context, 1).await),
+            Priority::Small => {
+                Some(node.in_queue(pin!(node.read_queue.acquire(&scope.context, 1))).await?)
+            }
             _ => None,
         };
-        let Answer { bytes, blocks } = node.read(&step, Operation::Read(read), lease).await?;
+        let Answer { bytes, blocks } = node.read(scope, Operation::Read(read), lease).await?;
         let contents = blocks.iter().map(|block| (&**block, block.checksum()));
         if blocks.len() != count as usize || !self.matches(contents) {
             tracing::warn!(node = node.name, ?chunk, first_block, "a replica sent bad blocks");

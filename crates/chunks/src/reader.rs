@@ -9,7 +9,7 @@ use std::task::{Context, Poll};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, MaybeDone, maybe_done};
-use keelhaul_coding::CodedChunk;
+use keelhaul_coding::{CELL_BLOCKS, CodedChunk};
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::{Chunk, Extent, Layout};
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
@@ -140,7 +140,9 @@ impl Reader {
         let (start, chunk) = self.seeker.seek(self.asked_to, &self.storage, &self.account).await?;
         let blocks = self.blocks_left(start, &chunk).min(max_blocks);
         let permit = match self.queue(start, &chunk) {
-            Some(queue) => Some(queue.acquire(&self.storage.scope.context, 1).await),
+            Some(queue) => {
+                Some(queue.acquire(&self.storage.scope.context, self.weight(blocks)).await)
+            }
             None => None,
         };
         match self.account.lease(blocks).now_or_never() {
@@ -165,12 +167,12 @@ impl Reader {
         let context = &self.storage.scope.context;
         if self.can_fetch_ahead()
             && let Some((start, chunk)) = self.seeker.peek(self.asked_to)
+            && let blocks = self.blocks_left(start, &chunk).min(max_blocks)
             && let Ok(permit) = self
                 .queue(start, &chunk)
-                .map(|queue| queue.try_acquire(context, 1).ok_or(()))
+                .map(|queue| queue.try_acquire(context, self.weight(blocks)).ok_or(()))
                 .transpose()
-            && let Some(lease) =
-                self.account.try_lease(self.blocks_left(start, &chunk).min(max_blocks))
+            && let Some(lease) = self.account.try_lease(blocks)
         {
             self.start_read(start, chunk, lease, permit, guess);
             return true;
@@ -235,6 +237,11 @@ impl Reader {
             return None;
         }
         Some(first_node(&self.storage, wanted)?.read_queue.clone())
+    }
+
+    /// Its weight there. Reads share their link, and none is of use until it is whole, so a node has few large ones.
+    fn weight(&self, blocks: u32) -> u32 {
+        self.account.available().min(blocks.into()).div_ceil(CELL_BLOCKS.into()) as u32
     }
 
     fn wanted<'a>(&'a self, start: u64, chunk: &'a Chunk) -> Wanted<'a> {

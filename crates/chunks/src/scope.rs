@@ -6,6 +6,7 @@ use keelhaul_model::chunk::Request;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_queue::RequestContext;
 use prost::Message;
+use tokio::time::timeout_at;
 
 use crate::timers::REQUEST_TIMEOUT;
 use crate::waits::Waits;
@@ -18,10 +19,18 @@ pub(crate) struct RequestScope {
 }
 
 impl RequestScope {
-    /// The scope of one read or seal, which has a deadline even if its request has none.
+    /// The scope of one call, which has a deadline even if its request has none.
     pub(crate) fn for_step(&self) -> Self {
         let deadline = Some(self.context.step_deadline(REQUEST_TIMEOUT));
         Self { context: RequestContext { deadline, ..self.context }, waits: self.waits.clone() }
+    }
+
+    /// Gives `None` once the request's client has stopped waiting.
+    pub(crate) async fn unless_expired<F: Future + Unpin>(&self, future: F) -> Option<F::Output> {
+        match self.context.deadline {
+            Some(deadline) => timeout_at(deadline, future).await.ok(),
+            None => Some(future.await),
+        }
     }
 
     pub(crate) fn with_priority(mut self, priority: Priority) -> Self {

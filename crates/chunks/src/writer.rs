@@ -18,6 +18,7 @@ use crate::client::{StorageClient, for_client};
 use crate::coded::{Batch, Stripe, Striper};
 use crate::layout::{self, MAX_EXTENTS};
 use crate::live::LiveChunks;
+use crate::source::{OwnSource, Source};
 
 /// A prefix of a body that is durable.
 #[derive(Clone, Debug, Default)]
@@ -114,13 +115,16 @@ impl Writer {
         self.live.iter_mut().for_each(|live| live.preview(position, bytes.clone()));
     }
 
-    /// Notes that the body's sender has so many more blocks ready, which may make a burst, and whether they
-    /// wait at our own pacer.
-    pub fn announce(&mut self, blocks: impl FnOnce() -> (u32, bool)) {
+    /// Notes that the body's sender has so many more blocks ready, which may make a burst.
+    pub fn announce(&mut self, blocks: impl FnOnce() -> u32) {
         if let Some(coding) = &mut self.coding {
-            let (blocks, is_held_back) = blocks();
-            coding.striper.announce(blocks, is_held_back);
+            coding.striper.announce(blocks());
         }
+    }
+
+    /// How many blocks its stripe lacks, for which it has the memory already. `None` if it makes no stripes.
+    pub fn stripe_room(&self) -> Option<u32> {
+        self.coding.as_ref().map(|it| it.striper.stripe_room())
     }
 
     /// The attempt that it writes for.
@@ -168,19 +172,18 @@ impl Writer {
         }
     }
 
-    /// Does the writer's work, and returns when there may be more room or more saved.
-    /// Cancel-safe. After an error, the writer is of no more use.
+    /// Does the writer's work, for an owner that is not waiting for the body's sender, and returns when there
+    /// may be more room or more saved. Cancel-safe. After an error, the writer is of no more use.
     pub async fn progress(&mut self) -> Result<(), Error> {
-        self.progress_for(|| false).await
+        self.progress_for(&OwnSource(false)).await
     }
 
-    /// The same, for an owner that can tell when the body's source `is_waiting` for the memory of
-    /// earlier blocks. A replica that keeps it waiting is left behind (P5.f).
+    /// The same, for one that would take more blocks from `source`.
     pub fn progress_for(
         &mut self,
-        is_waiting: impl Fn() -> bool,
+        source: &impl Source,
     ) -> impl Future<Output = Result<(), Error>> {
-        poll_fn(move |context| match self.drive(&is_waiting, context) {
+        poll_fn(move |context| match self.drive(source, context) {
             Ok(false) => Poll::Pending,
             result => Poll::Ready(result.map(drop).map_err(for_client)),
         })
@@ -201,6 +204,16 @@ impl Writer {
         let origin = self.chunks_end();
         last.iter().for_each(|block| self.sum.update(block));
         compare(self.sum, expected)?;
+        // A body that declared no size has only now shown whether it is small.
+        let priority = Priority::of_size(expected.size);
+        // Blocks that carry their seal would arrive seconds apart, and the keeper would repair the last.
+        if self.open.is_none()
+            && !last.is_empty()
+            && !priority.is_small()
+            && self.destination.storage.is_behind()
+        {
+            self.open = Some(OpenChunk::new(self.destination.clone(), origin).map_err(for_client)?);
+        }
         let earlier = async {
             match self.sealing {
                 Some(sealing) => Ok(sealing.await?.layout),
@@ -215,8 +228,6 @@ impl Writer {
                 }
                 None if last.is_empty() => Ok(None),
                 None => {
-                    // A body that declared no size has only now shown whether it is small.
-                    let priority = Priority::of_size(expected.size);
                     let is_new_work = origin.offset == 0 && priority.is_small();
                     let whole = self.destination.write_whole(origin, last, priority, is_new_work);
                     whole.await.map(Some)
@@ -308,7 +319,11 @@ impl Writer {
 
     /// Moves a batch from the striper to a chunk, if both are ready. Returns whether that, or the
     /// striper's own progress, has changed anything.
-    fn drive_coding(&mut self, context: &mut Context<'_>) -> Result<bool, Error> {
+    fn drive_coding(
+        &mut self,
+        source: &impl Source,
+        context: &mut Context<'_>,
+    ) -> Result<bool, Error> {
         let before = (self.sum.size, self.room());
         let open = (self.open.as_ref().map(OpenChunk::scheme), self.room_in_chunk() > 0);
         let Some(Coding { striper, next, .. }) = self.coding.as_deref_mut() else {
@@ -316,7 +331,7 @@ impl Writer {
         };
         let batch = match next.take() {
             Some(batch) => Poll::Ready(*batch),
-            None => striper.poll_next(&self.destination.storage, open, context),
+            None => striper.poll_next(&self.destination.storage, open, source, context),
         };
         if let Poll::Ready(batch) = batch
             && let Some(rest) = self.place(batch)?
@@ -328,11 +343,7 @@ impl Writer {
     }
 
     /// Returns whether anything has changed.
-    fn drive(
-        &mut self,
-        is_waiting: impl Fn() -> bool,
-        context: &mut Context<'_>,
-    ) -> Result<bool, Error> {
+    fn drive(&mut self, source: &impl Source, context: &mut Context<'_>) -> Result<bool, Error> {
         let mut progressed = false;
         if let Some(sealing) = &mut self.sealing
             && let Poll::Ready(saved) = sealing.as_mut().poll(context)
@@ -345,11 +356,11 @@ impl Writer {
         // A few blocks cannot be held up often enough for the waits to be worth adding up.
         let (is_long, is_full) = (self.size >= SMALL_BYTES, self.room() == 0);
         if let Some(open) = &mut self.open {
-            progressed |= open.drive(|| is_long && (is_full || is_waiting()), context)?;
+            progressed |= open.drive(|| is_long && (is_full || source.is_blocked()), context)?;
             self.live.iter_mut().for_each(|live| live.check(open, context));
         }
         if self.coding.is_some() {
-            progressed |= self.drive_coding(context)?;
+            progressed |= self.drive_coding(source, context)?;
         }
         if self.sealing.is_none()
             && let Some(open) = self.open.take_if(|open| open.is_due())

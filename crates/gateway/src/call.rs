@@ -48,8 +48,7 @@ pub(crate) struct CallParts<'a> {
     pub(crate) activity: &'a Activity,
     pub(crate) footprint: &'a Footprint,
     pub(crate) context: &'a RequestContext,
-    /// It goes on with a transfer that was broken off.
-    pub(crate) is_resumed: bool,
+    pub(crate) is_resumed_download: bool,
     pub(crate) is_transfer: AtomicBool,
     pub(crate) ticket: HeldTicket,
 }

@@ -85,6 +85,7 @@ impl Config {
             max_streams: self.max_streams,
             drain_timeout: self.drain_timeout.0,
             sheds_backlog: true,
+            bounds_intake: true,
             sets_a_page_aside: true,
             reclaims_slots: true,
             acknowledges_blocks: true,

@@ -1,6 +1,7 @@
 //! Decides a request's tenant, priority and deadline. Every later step is told them.
 
 use keelhaul_model::limits::{SECOND_QUESTION, SMALL_BYTES};
+use keelhaul_model::object::Get;
 use keelhaul_model::object::range::Kind;
 use keelhaul_model::object::request::Operation;
 use keelhaul_model::{Priority, time_left};
@@ -47,15 +48,12 @@ pub(crate) fn of(
     }
 }
 
-/// Whether it looks like a transfer that goes on after its connection was lost.
-pub(crate) fn is_resumed(operation: &Operation) -> bool {
-    match operation {
-        Operation::Put(put) => put.resume && put.size.is_none_or(|size| size > SMALL_BYTES),
-        Operation::Get(get) if get.version.is_some() => match get.range.and_then(|it| it.kind) {
-            Some(Kind::From(_)) => true,
-            Some(Kind::Bounded(it)) => it.end.saturating_sub(it.start) > SMALL_BYTES,
-            Some(Kind::Suffix(_)) | None => false,
-        },
-        _ => false,
+/// Whether it looks like a download that goes on after its connection was lost, and has far to go.
+pub(crate) fn is_resumed_download(operation: &Operation) -> bool {
+    let Operation::Get(get @ Get { version: Some(_), .. }) = operation else { return false };
+    match get.range.and_then(|it| it.kind) {
+        Some(Kind::From(_)) => true,
+        Some(Kind::Bounded(it)) => it.end.saturating_sub(it.start) > SMALL_BYTES,
+        Some(Kind::Suffix(_)) | None => false,
     }
 }

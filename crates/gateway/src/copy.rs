@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use keelhaul_catalog::{Body, BucketName, Object, Refusal, Source, Write, WriteRequest, holds};
-use keelhaul_chunks::{ReadAhead, Reader, Saved, Upload, Writer};
+use keelhaul_chunks::{OwnSource, ReadAhead, Reader, Saved, Upload, Writer};
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, UploadId};
 use keelhaul_model::limits::SMALL_BYTES;
@@ -167,7 +167,7 @@ async fn rewrite(
         if source.is_done() {
             last = blocks;
         } else {
-            writer.announce(|| ((sum.size - size).div_ceil(BLOCK_SIZE as u64) as u32, false));
+            writer.announce(|| (sum.size - size).div_ceil(BLOCK_SIZE as u64) as u32);
             writer.write(blocks)?;
         }
     }
@@ -183,10 +183,10 @@ async fn read(
 ) -> Result<Vec<Block>, Error> {
     loop {
         checkpoints.follow(writer);
-        let (count, is_idle) = (source.ready().min(writer.room()), source.is_idle());
+        let (count, own) = (source.ready().min(writer.room()), OwnSource(source.is_idle()));
         tokio::select! {
             biased;
-            result = writer.progress_for(|| is_idle) => result?,
+            result = writer.progress_for(&own) => result?,
             result = checkpoints.keep() => result?,
             error = call.stream.closed() => return Err(gone(error)),
             result = source.progress() => result?,

@@ -304,10 +304,11 @@ impl Intake<'_> {
             let stream = self.call.stream;
             loop {
                 checkpoints.follow(writer);
+                writer.stripe_room().into_iter().for_each(|blocks| stream.expect_blocks(blocks));
                 let room = writer.room() as usize;
                 let has_received = tokio::select! {
                     biased;
-                    result = writer.progress_for(|| stream.peer_credit() == 0) => result.map(|()| false)?,
+                    result = writer.progress_for(stream) => result.map(|()| false)?,
                     result = checkpoints.keep() => result.map(|()| false)?,
                     note = stream.note() => {
                         let wanted = CheckpointWanted::decode(note.map_err(gone)?);
@@ -325,7 +326,7 @@ impl Intake<'_> {
                     if self.has_ended().await? {
                         return Ok(());
                     }
-                    writer.announce(|| (stream.peer_wants(), stream.is_held_back()));
+                    writer.announce(|| stream.peer_wants());
                     if !self.blocks.is_empty() {
                         writer.write(mem::take(&mut self.blocks))?;
                     }

@@ -40,7 +40,7 @@ const MAX_WELCOME_BYTES: usize = keelhaul_mux::MAX_MESSAGE - 1024;
 const RESERVED_SLOTS: u32 = 4;
 
 /// Makes another client's number of a client's own.
-const RESUMING: u16 = 0x5555;
+const TRANSFERS: u16 = 0x5555;
 
 /// Shorter logs more of an outage's failures, and fills the log sooner.
 const WARNING_SPACING_MS: u64 = 100;
@@ -62,9 +62,10 @@ impl Call<'_> {
         self.gateway.standing.check().await?;
         // A gateway that has just started may only now have heard the storage nodes' date.
         clock::check_unexpired(self.gateway, &self.session.pass.claims)?;
-        // The transfers of a client all resume at once, so they take their turns apart from its small operations.
+        // A client's transfers may all begin or resume at once, so they take their turns apart from its small operations.
         let Client(client) = self.context.client;
-        let client = Client(if self.is_resumed { client ^ RESUMING } else { client });
+        let is_apart = self.is_resumed_download || !self.context.priority.is_small();
+        let client = Client(if is_apart { client ^ TRANSFERS } else { client });
         let (context, gone) =
             (RequestContext { client, ..*self.context }, || self.stream.closed().map(gone));
         self.ticket.set(self.gateway.cpu.admit(&context, step, gone).await?);
@@ -163,7 +164,7 @@ impl Service for Gateway {
                     activity: &activity,
                     footprint: &footprint,
                     context: &context,
-                    is_resumed: known.is_some_and(context::is_resumed),
+                    is_resumed_download: known.is_some_and(context::is_resumed_download),
                     is_transfer: false.into(),
                     ticket: Default::default(),
                 };

@@ -6,8 +6,8 @@
 use bytes::Bytes;
 use keelhaul_model::object::Trial;
 use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::await_peer;
 use keelhaul_node::token::Verb;
-use tokio::time::timeout_at;
 
 use crate::call::{Answer, Call, gone};
 use crate::timers::PEER_TIMEOUT;
@@ -24,10 +24,9 @@ pub(crate) async fn stand(call: Call<'_>, trial: Trial) -> Answer {
         Ok(Box::pin(catalog.objects().get(bucket, &trial.name)).await.map(drop)?)
     };
     let storage = async {
-        let (storage, deadline) =
-            (call.storage(*call.context), call.context.step_deadline(PEER_TIMEOUT));
+        let storage = call.storage(*call.context);
         let is_reached =
-            timeout_at(deadline, Box::pin(storage.reaches_a_quorum())).await == Ok(true);
+            await_peer(PEER_TIMEOUT, Box::pin(storage.reaches_a_quorum())).await.is_ok_and(|it| it);
         is_reached.then_some(()).ok_or_else(|| unreached("a quorum of storage nodes"))
     };
     tokio::select! {

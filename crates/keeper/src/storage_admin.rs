@@ -1,6 +1,7 @@
 //! The keeper's requests to storage nodes.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,14 +18,13 @@ use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::column::{Column, Holder};
 use keelhaul_model::note::{ArchiveRequest, Shelf, archive_request};
 use keelhaul_model::{Epoch, Error, ErrorKind, GroupId, NodeId, digest_changes};
-use keelhaul_mux::{Account, Credit, Open};
+use keelhaul_mux::{Account, Credit, Open, await_peer};
 use keelhaul_node::Node;
 use keelhaul_node::document::{self, stream_error};
 
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::watch;
-use tokio::time::timeout;
 
 use crate::timers::{REQUEST_TIMEOUT, STATUS_TIMEOUT};
 
@@ -197,7 +197,7 @@ impl StorageAdmin {
         limit: Duration,
     ) -> Result<T, Error> {
         let late = || Error::new(ErrorKind::TimedOut, format!("no answer in {limit:?}"));
-        let body = timeout(limit, self.exchange(node, operation, sent)).await;
+        let body = await_peer(limit, pin!(self.exchange(node, operation, sent))).await;
         T::decode(&*body.map_err(|_| late())??)
             .map_err(|error| Error::new(ErrorKind::Internal, error.to_string()))
     }

@@ -29,6 +29,9 @@ pub struct Config {
     /// Whether blocks that wait long for the socket count as having no credit while others wait for
     /// memory. It is for a server whose streams can fetch their blocks again, and whose peers may be rude.
     pub sheds_backlog: bool,
+    /// Whether a server narrows its windows while it holds more blocks than it passes on in a few seconds. It
+    /// is for one that passes its peers' blocks on, perhaps over a slower link than they came by.
+    pub bounds_intake: bool,
     /// Whether each connection has a page that no other can take. It is for a server whose peers may
     /// keep credit that they do not use, and costs it 16 KiB for each.
     pub sets_a_page_aside: bool,
@@ -67,6 +70,7 @@ impl Default for Config {
             max_window: 1024,
             opening_allowance: 128,
             sheds_backlog: false,
+            bounds_intake: false,
             sets_a_page_aside: false,
             reclaims_slots: false,
             acknowledges_blocks: false,

@@ -158,10 +158,9 @@ impl Connection {
         self.shared().pace(self.account().budget());
     }
 
-    /// Whether its bulk has lately been waiting at our own pacer, and is moving. Whatever judges the server by
-    /// its speed must ask this first.
+    /// Whether its bulk has lately been waiting at this end, for the pacer or for the socket, and is moving.
     pub fn is_held_back(&self) -> bool {
-        self.shared().with(|state| state.pace.as_ref().is_some_and(|it| it.is_delaying()))
+        self.shared().with(|state| state.is_held_back())
     }
 
     /// If the server says that its network is full, how long this connection's bulk waits for each turn (T-72).

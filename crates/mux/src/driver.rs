@@ -182,9 +182,11 @@ impl<M> Driver<M> {
         if has_fired {
             self.batch_size.on_timer();
         }
-        let due = Instant::now() + period + self.skew;
+        let now = Instant::now();
+        let due = now + period + self.skew;
         if has_fired || self.timer.deadline() > due {
             self.timer.as_mut().reset(due);
+            self.shared.with(|state| state.liveness.silence.on_look(now, due));
             if self.timer.as_mut().poll(cx).is_ready() {
                 cx.waker().wake_by_ref();
             }

@@ -23,7 +23,7 @@ impl Tenant {
 }
 
 /// Tells apart those who share a tenant. Two that get the same number only share a turn.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Client(pub u16);
 
 impl Client {

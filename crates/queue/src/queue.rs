@@ -133,6 +133,14 @@ impl FairQueue {
         oldest.is_some_and(|it| it.since.elapsed() >= longest)
     }
 
+    /// Gives each priority so many more permits, or fewer. Those that are held stay so.
+    pub fn resize(&self, change: i64) {
+        for index in (0..self.0.len() as u8).filter(|_| change != 0) {
+            self.lock(index).room += change;
+            self.pass_on(index, None);
+        }
+    }
+
     /// For a resource whose permits are [spent](Permit::spend): gives each priority room for so many
     /// more, but lets none save up more than that. What a tenant has spent fades from what it holds.
     ///

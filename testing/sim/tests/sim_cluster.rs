@@ -121,6 +121,14 @@ fn o_80_a_gateway_that_half_works_delays_no_call_and_no_write_takes_effect_twice
 }
 
 #[test]
+fn p5_j_full_links_and_stalls_fail_no_call_move_no_upload_and_cause_no_repair() {
+    let events = ["the uploads were coded", "a download was read", "a storm of transfers began"];
+    let events = events.map(|it| format!("crowded: {it}"));
+    require_focus("--only-load", 0..3, &events.each_ref().map(String::as_str));
+    require_focus("--only-load", 8..11, &[]);
+}
+
+#[test]
 fn p1_pieces_that_share_zones_survive_the_loss_of_one() {
     require_focus("--in-zones", 0..4, &["zones: one was down under load"]);
 }

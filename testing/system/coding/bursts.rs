@@ -68,20 +68,16 @@ fn o_92_an_upload_that_declares_a_large_size_is_coded_though_it_shows_no_burst()
     let cluster = Harness::start(nodes(7));
     let size = CELL + 4 * BLOCK;
     let body = random_bytes(1, size);
-    // A busy machine may stall the stripe. Without the declared size, no attempt would be coded at all.
-    wait_until("it is coded", || {
-        let before = cluster.coded_bytes();
-        cluster.runtime.block_on(async {
-            let raw = Raw::connect(&cluster).await;
-            let upload = raw.put_of_size("declared", Some(size as u64)).await;
-            for few in raw.blocks(&body).chunks(5) {
-                upload.send(few).await;
-                sleep(Duration::from_millis(200)).await;
-            }
-            upload.end(&body).await;
-        });
-        cluster.coded_bytes() == before + size
+    cluster.runtime.block_on(async {
+        let raw = Raw::connect(&cluster).await;
+        let upload = raw.put_of_size("declared", Some(size as u64)).await;
+        for few in raw.blocks(&body).chunks(5) {
+            upload.send(few).await;
+            sleep(Duration::from_millis(200)).await;
+        }
+        upload.end(&body).await;
     });
+    assert_eq!(cluster.coded_bytes(), size);
     cluster.record("declared", 1, size);
     cluster.verify();
 }

@@ -5,6 +5,7 @@ mod catalog;
 mod coded;
 mod cut_off;
 mod files;
+mod full_links;
 mod growth;
 mod seals;
 mod serve;

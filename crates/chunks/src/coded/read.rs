@@ -9,14 +9,13 @@ use keelhaul_coding::{BlockLocation, CodedChunk};
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind};
 use keelhaul_mux::{Account, Block, Lease, Page};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::Instant;
 
 use super::Recovery;
 use crate::client::StorageClient;
 use crate::held_back::is_network_full;
 use crate::node::{Node, Preference};
 use crate::scope::RequestScope;
-use crate::timers::REQUEST_TIMEOUT;
 use crate::wanted::Wanted;
 
 /// A row of 5+4 takes 12 pages, and 20 while every piece of its group is moving.
@@ -96,24 +95,25 @@ impl CellRead<'_> {
         let wanted = Wanted { chunk: &piece, first_block: self.place.row, scope: self.scope };
         let mut direct = pin!(self.storage.race(wanted, holders, lease, self.account));
         let hedging = self.storage.hedging(self.scope.context.priority);
-        let mut result = timeout(hedging.delay(), &mut direct).await;
-        let is_held_back =
+        let is_full =
             || self.sources().is_ok_and(|all| is_network_full(all.iter().map(|it| &it.1)));
-        // Decoding is a read of so many nodes.
-        if result.is_err() && (is_held_back() || !(0..self.needed()).all(|_| hedging.permits())) {
-            result = timeout(hedging.further_delay(), &mut direct).await;
-        }
-        match result {
+        // Decoding is a read of so many nodes. The most promising stands for them all.
+        let place = async {
+            let (_, node) = self.sources().ok()?.into_iter().next()?;
+            node.place_for_hedge(&self.scope.context, count * self.needed() as u32).await
+        };
+        let (late, _place) = match hedging.wait(&mut direct, is_full, self.needed(), place).await {
             Ok(Ok(blocks)) => return Ok(blocks),
             Ok(Err(error)) if self.scope.context.is_expired() => return Err(error),
             Ok(Err(_)) => return Box::pin(self.decode(count)).await,
-            Err(_) => self.storage.shared.metrics.hedges.inc(),
+            Err(late) => late,
         };
+        self.storage.shared.metrics.hedges.inc();
         match select(direct, Box::pin(self.decode(count))).await {
             Either::Left((Ok(blocks), _)) => Ok(blocks),
             Either::Left((Err(_), decoding)) => decoding.await,
             Either::Right((Ok(blocks), _)) => {
-                first.reads.was_late(Instant::now());
+                first.read_was_late(late);
                 Ok(blocks)
             }
             Either::Right((Err(_), direct)) => direct.await,
@@ -132,17 +132,16 @@ impl CellRead<'_> {
         };
         let hedge_delay = storage.hedging(scope.context.priority).delay();
         let recovery = Recovery { coded, index, rows: row..row + count, hedge_delay };
-        let deadline = scope.context.step_deadline(REQUEST_TIMEOUT);
-        let rows = timeout_at(deadline, async {
+        let rows = pin!(async {
             let (lease, home) = self.memory(recovery.pages_a_row(&sources), count).await;
             let blocks = recovery.run_in(lease, &sources, read).await?.blocks;
             let Some(mut page) = home else { return Ok(blocks) };
             page.extend(&blocks[0]);
             Ok(vec![page.into_block(blocks[0].checksum())])
-        })
-        .await;
+        });
+        let rows = scope.unless_expired(rows).await;
         let rows =
-            rows.unwrap_or_else(|_| Err(Error::new(ErrorKind::TimedOut, "waiting for pieces")));
+            rows.unwrap_or_else(|| Err(Error::new(ErrorKind::TimedOut, "waiting for pieces")));
         // Pieces may have moved.
         let blocks = rows.inspect_err(|_| storage.shared.map_doubted.notify_one())?;
         storage.shared.metrics.decoded_reads.inc();

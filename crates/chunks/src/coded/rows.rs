@@ -8,8 +8,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use keelhaul_coding::{CodedChunk, Decoder, encode, row_sum};
 use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::await_peer;
 use keelhaul_mux::{Account, Block, Lease, Page};
-use tokio::time::timeout;
 
 /// Consecutive rows of one piece.
 #[derive(Clone, Default)]
@@ -106,7 +106,7 @@ impl Recovery<'_> {
             }
             let next = match untried.len() {
                 0 => Ok(reads.next().await),
-                _ => timeout(self.hedge_delay, reads.next()).await,
+                _ => await_peer(self.hedge_delay, reads.next()).await,
             };
             let error = match next {
                 Ok(Some((index, Ok(_)))) if !is_new(&known, index) => continue,

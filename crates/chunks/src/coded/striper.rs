@@ -22,11 +22,12 @@ use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::BLOCK_SIZE;
 use keelhaul_model::chunk::Scheme;
 use keelhaul_model::limits::{MAX_TRANSFER_BLOCKS, SMALL_BYTES};
-use keelhaul_mux::{Account, Block, Charge};
+use keelhaul_mux::{Account, Block, Charge, Delay, PeerTimer, Turn};
 use tokio::time::{Instant, Sleep, sleep};
 
 use super::Stripe;
 use crate::client::StorageClient;
+use crate::source::Source;
 use crate::timers::STALL;
 
 /// A burst is so many blocks within so long. A longer time codes slower uploads, whose stripes then
@@ -34,15 +35,10 @@ use crate::timers::STALL;
 const BURST_BLOCKS: u32 = CELL_BLOCKS;
 const BURST_TIME: Duration = Duration::from_millis(100);
 
-/// After this long a stripe that is not full counts as late, and others stop waiting for its
+/// Once its sender has had this long, a stripe that is not full counts as late, and others stop waiting for its
 /// memory; after [`STALL`] it goes as it is. Shorter lets a slow client delay others less, and
 /// codes less.
 const LATE_AFTER: Duration = Duration::from_millis(250);
-
-/// A stripe whose blocks wait at our own pacer gets another [`STALL`] so many times. Copies would take twice as
-/// much of a network that is full. It gets none while its memory is in demand, since an upload that waits for
-/// that has no credit, and may time out.
-const MOST_REPRIEVES: u8 = 4;
 
 /// After a stripe has come to nothing, bursts are ignored for a time that doubles from [`STALL`] up to
 /// so many times that. Otherwise a client whose bursts are too small would get a chunk for each.
@@ -80,8 +76,6 @@ pub(crate) struct Striper {
     recent: (Instant, u32),
     /// How many more the sender says that it has ready.
     announced: u16,
-    /// Whether those wait at our own pacer, and how often that has put off this stripe's end.
-    held_back: (bool, u8),
     /// No more blocks may come until those that are here are durable.
     is_flushing: bool,
     has_coded: bool,
@@ -97,7 +91,7 @@ enum State {
     /// The first blocks of a chunk are held, to see whether they begin a burst.
     Probing(Pin<Box<Sleep>>),
     Waiting(BoxFuture<'static, Option<Box<Stripe>>>),
-    Filling(Box<Stripe>, Pin<Box<Sleep>>),
+    Filling(Box<Stripe>, Box<PeerTimer>),
     Between,
 }
 
@@ -113,7 +107,6 @@ impl Striper {
             state: if has_coded || is_large { State::Between } else { State::Copying },
             recent: (now, 0),
             announced: 0,
-            held_back: (false, 0),
             is_flushing: false,
             has_coded,
             charge: None,
@@ -146,9 +139,12 @@ impl Striper {
         }
     }
 
-    pub(crate) fn announce(&mut self, blocks: u32, is_held_back: bool) {
+    pub(crate) fn announce(&mut self, blocks: u32) {
         self.announced = blocks.try_into().unwrap_or(u16::MAX);
-        self.held_back.0 = is_held_back;
+    }
+
+    pub(crate) fn stripe_room(&self) -> u32 {
+        if let State::Filling(stripe, _) = &self.state { stripe.room() as u32 } else { 0 }
     }
 
     /// Has what is here go on without waiting for more.
@@ -172,18 +168,20 @@ impl Striper {
         &mut self,
         storage: &StorageClient,
         (open, has_room): (Option<Scheme>, bool),
+        source: &impl Source,
         context: &mut Context<'_>,
     ) -> Poll<Batch> {
         loop {
             let is_burst = self.recent.1.saturating_add(self.announced.into()) >= BURST_BLOCKS;
             let is_little = self.is_flushing && self.is_small(self.held.len());
             match &mut self.state {
-                State::Filling(..) => return self.poll_filling(storage, context),
+                State::Filling(..) => return self.poll_filling(storage, source, context),
                 State::Waiting(stripe) => {
                     match ready!(stripe.poll_unpin(context)).filter(|_| self.pay_for_chunks()) {
                         Some(mut stripe) => {
                             stripe.fill_from(&mut self.held);
-                            self.state = State::Filling(stripe, Box::pin(sleep(LATE_AFTER)));
+                            self.state =
+                                State::Filling(stripe, Box::new(PeerTimer::new(LATE_AFTER)));
                         }
                         None => {
                             storage.shared.metrics.uncoded_bursts.inc();
@@ -222,38 +220,38 @@ impl Striper {
         if !(scheme.is_coded() && has_group) {
             return Box::pin(async { None });
         }
-        let (pool, context) = (storage.shared.stripes.clone(), storage.scope.context);
-        let reserving = pool.reserve(scheme, context, self.account.clone());
+        let (storage, account) = (storage.clone(), self.account.clone());
         Box::pin(async move {
+            let (pool, turn) = (&storage.shared.stripes, || Turn::ours_if(storage.is_behind()));
+            let reserving = pool.reserve(scheme, &storage.scope.context, &account, turn);
             let (reservation, lease) = reserving.await?;
             Some(Box::new(Stripe { scheme, blocks: Vec::new(), lease, reservation }))
         })
     }
 
-    fn poll_filling(&mut self, storage: &StorageClient, context: &mut Context<'_>) -> Poll<Batch> {
+    fn poll_filling(
+        &mut self,
+        storage: &StorageClient,
+        source: &impl Source,
+        context: &mut Context<'_>,
+    ) -> Poll<Batch> {
         let State::Filling(stripe, timer) = &mut self.state else { return Poll::Pending };
         let is_stalled = stripe.room() > 0 && !self.is_flushing;
-        if is_stalled && !stripe.reservation.is_late() {
-            ready!(timer.poll_unpin(context));
-            stripe.reservation.set_late(true);
-            timer.as_mut().reset(Instant::now() + (STALL - LATE_AFTER));
+        let reservation = &mut stripe.reservation;
+        if is_stalled && !reservation.is_late() {
+            let overdue = ready!(timer.poll(context, || turn_of(source, storage, || false)));
+            reservation.fall_late(overdue, source.delay() == Delay::Link);
+            **timer = PeerTimer::new(STALL - LATE_AFTER);
         }
         if is_stalled {
-            ready!(timer.poll_unpin(context));
-            if mem::take(&mut self.held_back.0)
-                && self.held_back.1 < MOST_REPRIEVES
-                && !stripe.reservation.is_in_demand()
-            {
-                self.held_back.1 += 1;
-                timer.as_mut().reset(Instant::now() + STALL);
-                return self.poll_filling(storage, context);
-            }
+            ready!(
+                timer.poll(context, || turn_of(source, storage, || !reservation.is_in_demand()))
+            );
         }
-        self.held_back.1 = 0;
         let State::Filling(mut stripe, _) = mem::replace(&mut self.state, State::Between) else {
             return Poll::Pending;
         };
-        stripe.reservation.set_late(false);
+        stripe.reservation.end_filling();
         self.is_flushing &= !self.held.is_empty();
         if !is_stalled {
             self.backoff = 1;
@@ -291,4 +289,17 @@ impl Striper {
         self.ignore_bursts_until = Instant::now() + STALL * self.backoff.into();
         self.backoff = (2 * self.backoff).min(MAX_BACKOFF_STALLS);
     }
+}
+
+/// Whose turn it is while a stripe is not full.
+///
+/// A link that is full may be the client's own. Others must not wait for that client, so it is
+/// an excuse only where copies would be no faster, or the stripe's memory `is_spare`.
+fn turn_of(source: &impl Source, storage: &StorageClient, is_spare: impl Fn() -> bool) -> Turn {
+    Turn::ours_if(match source.delay() {
+        Delay::Reader => true,
+        Delay::Link => is_spare() || storage.is_behind(),
+        Delay::Memory => storage.is_behind(),
+        Delay::Sender => false,
+    })
 }

@@ -12,10 +12,12 @@ use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{AwaitGrowth, Awaited, Chunk, Grown, Growth};
 use keelhaul_model::limits::MAX_AWAITED_CHUNKS;
 use keelhaul_model::{Error, ErrorKind};
+use keelhaul_mux::await_peer;
 use parking_lot::Mutex;
 use prost::Message;
+use std::pin::pin;
 use tokio::sync::oneshot;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::node::Node;
 use crate::scope::RequestScope;
@@ -50,8 +52,8 @@ struct Batch {
 pub(super) async fn await_growth(node: &Arc<Node>, chunk: &Chunk, size: u32) -> Outcome {
     let (known, to) = (Awaited { id: chunk.id, column: chunk.column_id(), size }, node.clone());
     let outcome = node.growth_waits.add(known, async move |mut batch: Batch| {
-        let asked = timeout(REQUEST_TIMEOUT, batch.ask(&to)).await;
-        if let Err(error) = asked.unwrap_or_else(|_| Err(to.timed_out())) {
+        let asked = await_peer(REQUEST_TIMEOUT, pin!(batch.ask(&to))).await;
+        if let Err(error) = asked.unwrap_or_else(|late| Err(to.timed_out(late))) {
             batch.waiters.into_iter().flatten().for_each(|it| _ = it.send(Err(error.clone())));
         }
     });

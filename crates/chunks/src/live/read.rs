@@ -1,5 +1,6 @@
 //! Waiting for a chunk to grow, and reading one that may still be open.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,14 +12,12 @@ use keelhaul_model::chunk::{Chunk, Read};
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Error, ErrorKind, NodeId};
-use keelhaul_mux::{Account, Block, Lease};
+use keelhaul_mux::{Account, Block, Lease, await_peer};
 use parking_lot::Mutex;
-use tokio::time::timeout;
 
 use super::growth::await_growth;
 use crate::client::{StorageClient, for_client};
 use crate::node::Node;
-use crate::timers::REQUEST_TIMEOUT;
 
 /// How long one replica is waited for before the next is asked too. Shorter gets round a node that has
 /// stopped sooner, and has all three asked between the flushes of more writers.
@@ -86,8 +85,7 @@ impl Tail {
                 // The first replica may never answer. A new account is sure to be given a page (P5.g).
                 None => account.child().lease(most.min(MAX_TRANSFER_BLOCKS)).await,
             };
-            let read = read_from(storage, &node, (chunk, offset), lease);
-            match timeout(REQUEST_TIMEOUT, read).await.map_err(|_| node.timed_out())? {
+            match read_from(storage, &node, (chunk, offset), lease).await {
                 Err(Error { kind: ErrorKind::ChunkMissing | ErrorKind::BadRange, .. }) => Ok(None),
                 result => result,
             }
@@ -114,7 +112,7 @@ impl Tail {
             }));
             let next = match untried.len() {
                 0 => Ok(asked.next().await),
-                _ => timeout(ASK_NEXT_AFTER, asked.next()).await,
+                _ => await_peer(ASK_NEXT_AFTER, asked.next()).await,
             };
             match next {
                 Ok(Some((node, Ok(Some(found))))) => {
@@ -139,8 +137,8 @@ async fn read_from(
     let read =
         Read { id: chunk.id, column: chunk.column_id(), first_block, blocks: count, urgent: false };
     let _watched = scope.waits.call(node.id);
-    let _permit = node.read_queue.acquire(&scope.context, 1).await;
-    let blocks = node.read(&scope.for_step(), Operation::ReadOpen(read), lease).await?.blocks;
+    let _permit = node.in_queue(pin!(node.read_queue.acquire(&scope.context, 1))).await?;
+    let blocks = node.read(scope, Operation::ReadOpen(read), lease).await?.blocks;
 
     let start = chunk.origin + u64::from(first_block) * BLOCK_BYTES;
     let mut next = BlockPosition { salt: chunk.salt, offset: start };

@@ -15,7 +15,8 @@ use keelhaul_model::chunk::{Append, Chunk, Scheme};
 use keelhaul_model::limits::MAX_CHUNK_BYTES;
 use keelhaul_model::{BLOCK_SIZE, Error, Priority};
 use keelhaul_mux::Account;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use keelhaul_mux::await_peer;
+use tokio::time::{Instant, Sleep, sleep};
 
 use super::check::ReplicaCheck;
 use crate::chunk::{Destination, OpenChunk};
@@ -99,7 +100,7 @@ impl LiveChunks {
     /// Lets the preview that is on its way arrive by itself.
     pub(crate) fn end_previews(&mut self) {
         if let Some(sending) = self.sending.take() {
-            self.destination.storage.run_background_request(SUSPECT_AFTER, sending);
+            self.destination.storage.run_in_background(await_peer(SUSPECT_AFTER, sending));
         }
     }
 
@@ -157,8 +158,8 @@ async fn send_preview(
         }
     };
     let mut calls = FuturesUnordered::from_iter(nodes_of(&storage, &chunk).into_iter().map(send));
-    _ = timeout(STALL, calls.by_ref().any(ready)).await;
-    if timeout(POLL, calls.by_ref().count()).await.is_err() {
-        storage.run_background_request(SUSPECT_AFTER, async move { _ = calls.count().await });
+    _ = await_peer(STALL, calls.by_ref().any(ready)).await;
+    if await_peer(POLL, calls.by_ref().count()).await.is_err() {
+        storage.run_in_background(await_peer(SUSPECT_AFTER, calls.count()));
     }
 }

@@ -19,7 +19,7 @@ use std::pin::pin;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::cluster::ClusterMap;
 use keelhaul_model::{Error, ErrorKind, Priority};
-use keelhaul_mux::Probe;
+use keelhaul_mux::{Probe, await_peer};
 use keelhaul_queue::RequestContext;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -116,7 +116,7 @@ impl Standing {
             // A slow answer still counts when it comes, but each wait for it is a silence.
             let result = loop {
                 let began = Moment::now();
-                match timeout(PEER_TIMEOUT, &mut refresh).await {
+                match await_peer(PEER_TIMEOUT, &mut refresh).await {
                     Ok(result) => break result,
                     Err(_) => self.hear_root(gateway, began, false),
                 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
-use keelhaul_model::chunk::{Fetch, FetchFailure, Holding};
+use keelhaul_model::chunk::{Fetch, FetchFailure, Fetched, Holding};
 use keelhaul_model::cluster::{ClusterMap, Group};
 use keelhaul_model::column::Holder;
 use keelhaul_model::{Epoch, ErrorKind, NodeId, now_ms};
@@ -276,22 +276,21 @@ impl GroupRepair {
             urgent: batch.lacks_spare,
         };
         let group = self.group_survey.number;
-        let failures = match storage.fetch(member.node, fetch).await {
-            Ok(fetched) => fetched.failures,
+        let Fetched { failures, needless } = match storage.fetch(member.node, fetch).await {
+            Ok(fetched) => fetched,
             Err(error) => {
                 tracing::warn!(%group, %member.node, %error, "chunks could not be copied");
                 return Filled::Stalled;
             }
         };
         let copied = count.saturating_sub(failures.len() as u64);
-        metrics.repaired_chunks.inc_by(copied);
+        metrics.repaired_chunks.inc_by(copied.saturating_sub(needless.into()));
         if copied > 0 {
             stalls.note_progress(group, member.node);
         }
         let Some(first) = failures.first() else {
-            metrics
-                .repaired_bytes
-                .inc_by(batch.bytes / self.group_survey.group.scheme().data() as u64);
+            let bytes = batch.bytes / self.group_survey.group.scheme().data() as u64;
+            metrics.repaired_bytes.inc_by(bytes * count.saturating_sub(needless.into()) / count);
             return Filled::Whole;
         };
         let count = failures.len();

@@ -8,6 +8,7 @@
 mod account;
 mod ceilings;
 mod free_list;
+mod intake;
 mod links;
 mod loan;
 mod own_page;
@@ -31,6 +32,7 @@ use tokio::sync::{Notify, oneshot};
 
 pub use self::account::{Account, Lease};
 pub use self::free_list::trim_free_pages;
+pub(crate) use self::intake::Intake;
 pub(crate) use self::links::OpenLink;
 pub use self::links::{LinkMemory, RESTING_PER_LINK};
 pub use self::loan::{Borrower, Loan};

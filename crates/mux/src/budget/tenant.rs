@@ -15,6 +15,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 
+use super::intake::TenantIntake;
 use super::{Budget, Charge, Class, PAGE_BYTES, Purpose};
 
 /// The most that one tenant may have of one server. What it has already is not taken away.
@@ -55,6 +56,7 @@ pub(crate) struct Tenant {
     first_pages: AtomicU64,
     /// What it holds in each [`Class`].
     pages: [AtomicU32; 2],
+    pub(crate) intake: Arc<TenantIntake>,
 }
 
 #[derive(Debug, Default)]

@@ -118,7 +118,9 @@ impl<M> Driver<M> {
         let mut is_due = false;
         if has_fired || period < self.period {
             self.period = period;
-            self.timer.as_mut().reset(Instant::now() + period);
+            let now = Instant::now();
+            self.timer.as_mut().reset(now + period);
+            self.shared.state.lock().silence.on_look(now, now + period);
             is_due = self.timer.as_mut().poll(cx).is_ready();
         }
         if more_to_read || more_to_write && is_flushed || is_due {

@@ -20,6 +20,7 @@ use bytes::Bytes;
 use keelhaul_wire::Code;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use self::driver::Driver;
 #[cfg(fuzzing)]
@@ -122,7 +123,7 @@ impl Line {
 
     /// How long a ping has gone unanswered with nothing else heard.
     pub fn silence(&self) -> Duration {
-        self.0.shared.state.lock().silence()
+        self.0.shared.state.lock().silence.length(Instant::now())
     }
 
     /// Gives back most of its memory. It must have no call until [`Dialer::wake_line`].

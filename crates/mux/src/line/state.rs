@@ -15,6 +15,7 @@ use super::Answer;
 use super::format::{Field, HEADER_BYTES, Header, Incoming, Kind, Outgoing};
 use super::room::{Admission, Place, Room};
 use crate::budget::{Block, Lease};
+use crate::peer_timer::Silence;
 use crate::{Config, Error, Loss};
 
 /// A peer that has been quiet for this long is pinged, even if no call waits for it.
@@ -39,8 +40,8 @@ pub(super) struct State {
     ping_after: Duration,
     dead_after: Duration,
     heard_at: Instant,
-    /// When a ping was sent, if nothing has been heard since.
-    pinged_at: Option<Instant>,
+    /// Since a ping was sent, if nothing has been heard.
+    pub(super) silence: Silence,
     /// A call has begun since the last tick.
     was_used: bool,
     is_leaving: bool,
@@ -105,7 +106,7 @@ impl State {
             ping_after: config.ping_after,
             dead_after: config.dead_after,
             heard_at: Instant::now(),
-            pinged_at: None,
+            silence: Silence::default(),
             was_used: false,
             is_leaving: false,
             loss: None,
@@ -193,11 +194,6 @@ impl State {
         self.loss().or_else(|| self.is_leaving.then(went_away))
     }
 
-    /// Counted from the ping, so a process that was itself paused does not blame its peers.
-    pub(super) fn silence(&self) -> Duration {
-        self.pinged_at.map_or(Duration::ZERO, |at| at.elapsed())
-    }
-
     pub(super) fn shrink(&mut self) {
         self.asked.shrink_to_fit();
         self.outbox.queues.iter_mut().for_each(VecDeque::shrink_to_fit);
@@ -216,7 +212,8 @@ impl State {
     }
 
     pub(super) fn heard(&mut self, now: Instant) {
-        (self.heard_at, self.pinged_at) = (now, None);
+        self.heard_at = now;
+        self.silence.end();
     }
 
     /// Takes bytes from `input` until it is empty, or there is an event.
@@ -338,7 +335,7 @@ impl State {
     pub(super) fn period(&self) -> Duration {
         if self.is_stalled {
             STALLED_PONG
-        } else if self.was_used || self.pinged_at.is_some() || !self.asked.is_empty() {
+        } else if self.was_used || self.silence.has_begun() || !self.asked.is_empty() {
             self.ping_after / 2
         } else {
             ROUTINE_PING
@@ -353,10 +350,10 @@ impl State {
             // It can hear nothing meanwhile.
             self.heard(now);
             self.outbox.owes_pong = true;
-        } else if self.pinged_at.is_some_and(|at| now - at >= self.dead_after) {
+        } else if self.silence.length(now) >= self.dead_after {
             return Err(Loss::Silent);
-        } else if self.pinged_at.is_none() && now - self.heard_at >= patience {
-            self.pinged_at = Some(now);
+        } else if !self.silence.has_begun() && now - self.heard_at >= patience {
+            self.silence.begin(now);
             // One is enough for a peer that does not read.
             if self.outbox.queues[0].front().is_none_or(|it| it.0.header.kind != Kind::Ping) {
                 self.outbox.queues[0].push_front((Outgoing::signal(Kind::Ping), None));

@@ -47,6 +47,8 @@ pub(crate) struct Entry {
     pub(super) yields_blocks: bool,
     /// Its server has said that it moves no more than a small body.
     pub(super) is_small: bool,
+    /// Its server has a place for so many more blocks, beyond what it can pass on soon.
+    pub(super) placed: u8,
     pub(super) turn: Turn,
     /// A head or a block has crossed.
     pub(super) has_begun: bool,
@@ -87,6 +89,7 @@ impl Entry {
             declines_body: false,
             yields_blocks: false,
             is_small: false,
+            placed: 0,
             turn: Turn::First,
             has_begun: false,
             served_at: 0,
@@ -109,6 +112,11 @@ impl Entry {
     /// Its receiver, which is made under the connection's `account` if there is none yet.
     pub(super) fn receiver_under(&mut self, account: &Account) -> &mut Receiver {
         self.receiver.get_or_insert_with(|| Receiver::on_demand(account))
+    }
+
+    /// The most pages that it may hold, if its tenant's windows have this `ceiling`.
+    pub(super) fn ceiling(&self, ceiling: Option<u32>) -> u32 {
+        ceiling.filter(|_| !self.is_small).map_or(u32::MAX, |it| it + u32::from(self.placed))
     }
 
     pub(super) fn expects_blocks(&self) -> bool {

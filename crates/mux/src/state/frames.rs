@@ -219,6 +219,7 @@ impl State {
         if let End::Server(server) = &mut self.wire {
             server.tick(shortage);
         }
+        self.tick_intake();
         self.tick_backlog(shortage);
         if self.wire.is_pinging() && !was_pinging {
             self.liveness.pinged(now);
@@ -247,6 +248,7 @@ impl State {
             let streams_before = self.streams.len();
             self.fill(batch);
             self.finish_paced(batch, cx);
+            self.note_queue();
             if self.streams.len() < streams_before {
                 // Their slots came free too late for this batch.
                 self.wakers.due.push(cx.waker().clone());

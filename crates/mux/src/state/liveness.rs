@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use crate::config::Config;
 use crate::health::Latency;
+use crate::peer_timer::Silence;
 
 /// Even a busy connection is pinged this often. A peer that keeps talking but has stopped reading
 /// would otherwise never be found out. More often would find it sooner, and wake idle servers more.
@@ -38,6 +39,8 @@ pub(crate) struct Liveness {
     pub(super) is_probed: bool,
     /// Since when an answer has been owed.
     waiting_since: Option<Instant>,
+    /// Since then, or since the peer was last heard.
+    pub(crate) silence: Silence,
     /// The shortest round trip so far.
     pub(crate) round_trip: Option<Duration>,
     /// When the last answer came, and its round trip.
@@ -61,6 +64,7 @@ impl Liveness {
             pinged_at: now,
             is_probed: false,
             waiting_since: None,
+            silence: Silence::default(),
             round_trip: None,
             latest: None,
             usual: Latency::default(),
@@ -71,11 +75,17 @@ impl Liveness {
 
     pub(super) fn heard(&mut self, now: Instant) {
         self.heard_at = now;
+        if self.waiting_since.is_some() {
+            self.silence.begin(now);
+        }
     }
 
     pub(super) fn pinged(&mut self, now: Instant) {
         (self.pinged_at, self.is_probed) = (now, false);
-        self.waiting_since.get_or_insert(now);
+        if self.waiting_since.is_none() {
+            self.waiting_since = Some(now);
+            self.silence.begin(now);
+        }
     }
 
     /// A ping has been answered. If `more` are out, the wait for those starts now.
@@ -89,6 +99,7 @@ impl Liveness {
             self.usual.record(sample.min(LONGEST_SAMPLE));
         }
         self.waiting_since = more.then_some(now);
+        if more { self.silence.begin(now) } else { self.silence.end() }
     }
 
     pub(super) fn should_ping(&self, now: Instant, is_watched: bool) -> bool {
@@ -118,9 +129,9 @@ impl Liveness {
         now < self.heard_at + 3 * ACKNOWLEDGE_EVERY + self.slack()
     }
 
-    /// Counted from the ping, so a process that was itself paused does not blame its peers.
+    /// Counted from the ping, and only while this process runs.
     pub(crate) fn silence(&self, now: Instant) -> Duration {
-        self.waiting_since.map_or(Duration::ZERO, |since| now - since.max(self.heard_at))
+        self.silence.length(now)
     }
 
     pub(crate) fn lag(&self, within: Duration, now: Instant) -> Option<Duration> {

@@ -12,6 +12,8 @@ mod end;
 mod entry;
 mod flow;
 mod frames;
+mod held_back;
+mod intake;
 mod liveness;
 mod pace;
 mod pacing;
@@ -41,6 +43,7 @@ use self::end::{ClientEnd, End};
 use self::entry::{Entry, Interest};
 use self::flow::Flow;
 pub(crate) use self::frames::Arrival;
+pub use self::held_back::Delay;
 use self::liveness::Liveness;
 use self::pace::Pace;
 use self::receiver::Receiver;
@@ -72,6 +75,8 @@ pub(crate) struct State {
     pub(crate) times: Times,
     /// `None` unless this end paces bulk.
     pub(crate) pace: Option<Box<Pace>>,
+    /// Since when blocks that have credit have been waiting to leave.
+    queued_since: Option<Instant>,
     ticked_at: Instant,
     /// See [`Probe::set_held`](crate::Probe::set_held).
     is_held: bool,
@@ -132,6 +137,7 @@ impl Shared {
             flow: Flow::new(now),
             times: Times::default(),
             pace: None,
+            queued_since: None,
             ticked_at: now,
             is_held: false,
             peer_goaway: None,
@@ -340,7 +346,7 @@ impl State {
             self.wire.abandon(id);
             self.end_stream(id, error);
         }
-        self.supply.queue_entry = None;
+        (self.supply.queue_entry, self.supply.intake) = (None, None);
         self.end_pacing();
         if let End::Server(server) = &mut self.wire {
             server.close();

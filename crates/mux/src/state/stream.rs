@@ -146,10 +146,6 @@ impl StreamState<'_> {
         self.entry.peer_wants().max(self.wire.kept_waiting(self.id))
     }
 
-    pub(crate) fn is_held_back(&self) -> bool {
-        self.wire.kept_waiting(self.id) > 0
-    }
-
     pub(crate) fn keep_credit(&mut self, blocks: u32) {
         if self.entry.expects_blocks() {
             self.entry.receiver_under(&self.supply.account).window.keep_open(blocks);

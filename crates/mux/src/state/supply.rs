@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use super::entry::{Entry, Interest};
 use super::receiver::Receiver;
 use crate::Config;
-use crate::budget::{Account, Lease, PAGE_BYTES, PageWait};
+use crate::budget::{Account, Intake, Lease, PAGE_BYTES, PageWait};
 
 /// What a connection's streams share in getting pages for their credit.
 #[derive(Debug)]
@@ -30,6 +30,8 @@ pub(super) struct Supply {
     pub(super) starving: VecDeque<StreamId>,
     /// The connection waits in the budget's queue for the first of those.
     pub(super) queue_entry: Option<PageWait>,
+    /// `None` unless it [bounds that](Config::bounds_intake).
+    pub(super) intake: Option<Intake>,
     freed: Arc<Freed>,
     /// The budget's count of refusals at the last tick.
     refusals: u64,
@@ -39,6 +41,7 @@ impl Supply {
     pub(super) fn new(side: Side, account: Account, config: &Config) -> Self {
         Self {
             refusals: account.budget().refusals(),
+            intake: config.bounds_intake.then(|| Intake::new(account.tenant().intake.clone())),
             account,
             side,
             first_window: config.first_window,
@@ -59,8 +62,9 @@ impl Supply {
     /// Sets aside the pages that a stream is due, and returns how many. It arranges for the stream to
     /// be among the [`freed`](Self::freed) when more may be due.
     pub(super) fn renew(&self, id: StreamId, entry: &mut Entry) -> u32 {
+        let ceiling = entry.ceiling(self.intake.as_ref().and_then(Intake::ceiling));
         let Some(receiver) = &mut entry.receiver else { return 0 };
-        let bounds = self.bounds();
+        let bounds = self.bounds().under(ceiling);
         let mut pages = receiver.renew(bounds);
         while let Some(threshold) = receiver.window.renew_below(receiver.occupancy()) {
             let waker = (entry.on_freed).get_or_insert_with(|| {

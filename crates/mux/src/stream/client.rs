@@ -9,8 +9,8 @@ use keelhaul_wire::{Code, StreamId};
 use tokio::time::Instant;
 
 use super::Stream;
-use crate::Error;
 use crate::state::{Shared, State};
+use crate::{Error, Turn};
 
 /// A request, as its client holds it. The client sends blocks and an [`end`](Self::end) mark, and
 /// receives an optional [`head`](Self::head), blocks and an [`answer`](Self::answer).
@@ -54,6 +54,16 @@ impl ClientStream {
     /// Lets [`Connection::give_up`](crate::Connection::give_up) cancel the stream.
     pub fn set_repeatable(&self) {
         self.with(|state| state.entry.is_repeatable = true);
+    }
+
+    /// Gives what tells whose turn it is, since it was last asked. It is ours while blocks or credit have yet
+    /// to leave, and while blocks are arriving.
+    pub fn turns(&self) -> impl FnMut() -> Turn {
+        let mut unread = 0;
+        move || {
+            let (waits_here, now) = self.with(|state| (state.waits_here(), state.entry.unread()));
+            Turn::ours_if(std::mem::replace(&mut unread, now) != now || waits_here)
+        }
     }
 
     /// Its place among the streams that share its connection.

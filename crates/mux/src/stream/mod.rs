@@ -17,7 +17,7 @@ use self::io::Adapter;
 pub use self::server::ServerStream;
 use crate::Error;
 use crate::budget::{Account, Block};
-use crate::state::{Shared, StreamState};
+use crate::state::{Delay, Shared, StreamState};
 
 /// What both ends of a request can do: send a body, receive one, and exchange notes.
 ///
@@ -97,9 +97,9 @@ impl Stream {
         self.with(|state| state.peer_wants())
     }
 
-    /// Whether those wait at our own pacer. Whatever judges the peer by its speed must ask this first.
-    pub fn is_held_back(&self) -> bool {
-        self.with(|state| state.is_held_back())
+    /// Why its next block has not been taken.
+    pub fn delay(&self) -> Delay {
+        self.with(|state| state.delay())
     }
 
     /// How many blocks the peer has been given credit for, that have yet to arrive.

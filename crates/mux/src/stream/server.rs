@@ -35,6 +35,12 @@ impl ServerStream {
         self.with(|state| state.treat_as_small(&self.shared.small_account));
     }
 
+    /// Says that so many more `blocks` have a place waiting, so that [no backlog](crate::Config::bounds_intake)
+    /// keeps their credit back.
+    pub fn expect_blocks(&self, blocks: u32) {
+        self.with(|state| state.expect_blocks(blocks));
+    }
+
     /// Says that no body will be read, so the peer is given no credit for one, and cannot make the
     /// stream hold pages. Returns false if it is too late: the request must then be refused.
     #[must_use]

@@ -3,6 +3,7 @@
 //! A fetched chunk is written and sealed like any other, against the id, size and checksum that the
 //! keeper names. So repair cannot copy damage, and cannot seal at an old epoch.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -14,18 +15,18 @@ use keelhaul_coding::CodedChunk;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::chunk::request::Operation;
 use keelhaul_model::chunk::{
-    Chunk, Fetch, FetchFailure, Fetched, Holding, Owner, Read, Request, RowSums,
+    Chunk, ChunkId, Fetch, FetchFailure, Fetched, Holding, Owner, Read, Request, RowSums,
 };
-use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId};
-use keelhaul_mux::{Account, Block, Connection, Credit, Lease, Open};
+use keelhaul_model::{BLOCK_SIZE, Epoch, Error, ErrorKind, NodeId, now_ms};
+use keelhaul_mux::{Account, Block, Connection, Credit, Lease, Open, PeerTimer, Turn};
 use keelhaul_queue::{RequestContext, Tenant};
 use prost::Message;
 use tokio::sync::OnceCell;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::rate_limiter::FetchLimits;
 use super::{StorageService, from_peer};
-use crate::store::{self, Draft, Label, Store, block_count};
+use crate::store::{self, ChunkKey, Draft, Label, Store, block_count};
 use crate::timers::HUNG_AFTER;
 
 pub(super) const CONTEXT: &RequestContext = &RequestContext::BACKGROUND;
@@ -40,6 +41,17 @@ const BLOCK_BYTES: u32 = BLOCK_SIZE as u32;
 pub(super) const STEP_OVERHEAD_BYTES: u64 = 4096;
 
 const SEAL_POLL: Duration = Duration::from_millis(20);
+
+/// A gateway keeps a late seal up for so long. Shorter copies chunks that were about to be sealed, and longer
+/// delays the repair of those whose writer has gone.
+const WRITERS_TIME: Duration = Duration::from_secs(2);
+
+/// How a chunk has come to be here.
+#[derive(PartialEq, Eq)]
+pub(super) enum Got {
+    Already,
+    Copied,
+}
 
 /// A node to copy from. It is dialled at most once for a request.
 pub(super) struct Source {
@@ -75,6 +87,7 @@ impl StorageService {
         let turns = &RequestContext { tenant: Tenant(rand::random()), ..*CONTEXT };
         let fetch_one = async |holding: Holding| {
             let chunk = holding.chunk;
+            self.await_writer(chunk.and_then(|it| it.id)).await;
             let step = block_count(chunk.map_or(0, |chunk| chunk.size)).clamp(1, STEP_BLOCKS);
             // A piece waits for the slowest of its sources, so twice as many keep spinning ones busy.
             let coded = chunk.and_then(CodedChunk::new);
@@ -88,12 +101,29 @@ impl StorageService {
                     None => self.copy(chunk, holding.owner, fetch.epoch, &sources, limits).await,
                 }
             };
-            let Error { kind, reason, .. } = Box::pin(copying).await.err()?;
-            let id = chunk.and_then(|chunk| chunk.id);
-            Some(FetchFailure { id, code: kind.code().0.into(), reason })
+            Box::pin(copying).await.map_err(|Error { kind, reason, .. }| {
+                let id = chunk.and_then(|chunk| chunk.id);
+                FetchFailure { id, code: kind.code().0.into(), reason }
+            })
         };
         let outcomes = join_all(holdings.into_iter().map(fetch_one)).await;
-        Fetched { failures: outcomes.into_iter().flatten().collect() }
+        let needless = outcomes.iter().filter(|it| **it == Ok(Got::Already)).count() as u32;
+        Fetched { failures: outcomes.into_iter().filter_map(Result::err).collect(), needless }
+    }
+
+    /// A seal that is on its way looks to the keeper just like a missing copy. So if the chunk's writer has it
+    /// open here, or has only just begun, it gets its time first.
+    async fn await_writer(&self, id: Option<ChunkId>) {
+        let (Some(upload), Ok(key)) = (id.and_then(|it| it.upload), ChunkKey::try_from(id)) else {
+            return;
+        };
+        let is_new = || Duration::from_millis(now_ms().abs_diff(upload.started_ms)) < WRITERS_TIME;
+        let began = Instant::now();
+        while (is_new() || self.store.is_open(Draft::by_writer(key)))
+            && began.elapsed() < WRITERS_TIME
+        {
+            sleep(SEAL_POLL).await;
+        }
     }
 
     async fn copy(
@@ -103,12 +133,12 @@ impl StorageService {
         epoch: Epoch,
         sources: &[Source],
         limits: FetchLimits,
-    ) -> Result<(), Error> {
+    ) -> Result<Got, Error> {
         let (label, chunk) = (Label::new(chunk, owner, None)?, chunk.unwrap_or_default());
         let draft = Draft::by_repair(label.key);
         let _unfinished = Unfinished(&self.store, draft);
         if self.has_already(&label, epoch).await? {
-            return Ok(());
+            return Ok(Got::Already);
         }
         let account = self.dialer.budget.account("repair");
         let mut staged = self.store.stage(label.size, CONTEXT);
@@ -129,7 +159,7 @@ impl StorageService {
             None => self.store.seal(draft, &label, epoch, CONTEXT).await?,
         }
         self.metrics.fetched_bytes.inc_by(label.size.into());
-        Ok(())
+        Ok(Got::Copied)
     }
 
     /// Whether the chunk need not be fetched. A spinning disk may be half a second behind the others with
@@ -194,9 +224,13 @@ impl StorageService {
         lease: Lease,
     ) -> Result<Rows, Error> {
         let _counted = self.reads_at.lock().entry(source.node).or_default().clone();
+        let turn = || {
+            Turn::ours_if(source.link.get().iter().flat_map(|it| *it).any(Connection::is_held_back))
+        };
         if !source.is_hung.load(Ordering::Relaxed)
-            && let Ok(read) =
-                timeout(HUNG_AFTER, self.read_from(source, chunk, first_block, lease)).await
+            && let Ok(read) = PeerTimer::new(HUNG_AFTER)
+                .wait(turn, pin!(self.read_from(source, chunk, first_block, lease)))
+                .await
         {
             let is_silent = read.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable);
             let mut silent = self.silent_sources.lock();

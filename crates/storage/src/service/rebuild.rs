@@ -13,7 +13,7 @@ use keelhaul_mux::{Account, Block, Lease};
 use keelhaul_queue::Permit;
 
 use super::StorageService;
-use super::fetch::{CONTEXT, STEP_OVERHEAD_BYTES, Source, Unfinished};
+use super::fetch::{CONTEXT, Got, STEP_OVERHEAD_BYTES, Source, Unfinished};
 use super::rate_limiter::FetchLimits;
 use crate::store::{Draft, Error as StoreError, Label};
 use crate::timers::HUNG_AFTER;
@@ -39,7 +39,7 @@ impl StorageService {
         sources: &[Source],
         limits: FetchLimits,
         permit: Permit,
-    ) -> Result<(), Error> {
+    ) -> Result<Got, Error> {
         let (geometry, index) = (coded.geometry(), index_at(&coded, fetch.position)?);
         let label = |checksum, row_sums| {
             let piece = Piece { index: index as u32, checksum, row_sums };
@@ -49,7 +49,7 @@ impl StorageService {
         let draft = Draft::by_repair(unsummed.key);
         let _unfinished = Unfinished(&self.store, draft);
         if self.has_already(&unsummed, fetch.epoch).await? {
-            return Ok(());
+            return Ok(Got::Already);
         }
 
         let positions = fetch.source_positions.iter().map(|&position| index_at(&coded, position));
@@ -73,7 +73,7 @@ impl StorageService {
         let _permit = Some(permit).filter(|_| !self.store.is_spinning());
         self.store.seal(draft, &label(sum.0, row_sums)?, fetch.epoch, CONTEXT).await?;
         self.metrics.fetched_bytes.inc_by(unsummed.size.into());
-        Ok(())
+        Ok(Got::Copied)
     }
 
     /// Computes some rows of one of this node's pieces of parity afresh, and counts the piece as

@@ -343,6 +343,10 @@ impl OpenChunks {
         latest.insert(draft);
     }
 
+    pub(super) fn contains(&self, draft: Draft) -> bool {
+        self.table.lock().chunks.contains_key(&draft)
+    }
+
     /// Forgets the chunks that have not been added to for `lifetime`, and says how many.
     pub(super) fn expire(&self, heap: &Heap, lifetime: Duration) -> usize {
         let now = Instant::now();

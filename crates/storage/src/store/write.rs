@@ -182,6 +182,11 @@ impl Store {
         }
     }
 
+    /// Whether it has been sent blocks of `draft`, which is neither sealed nor abandoned.
+    pub(crate) fn is_open(&self, draft: Draft) -> bool {
+        self.core.open.contains(draft)
+    }
+
     /// Whether a seal of the chunk has begun, and waits for the disk.
     pub(crate) fn is_sealing(&self, label: &Label) -> bool {
         self.core.epochs.is_claimed(label.key)

@@ -164,6 +164,11 @@ impl<B> Connection<B> {
         flow.map_or(0, |it| it.asked_to.saturating_sub(it.window.granted) as u32)
     }
 
+    /// Whether a stream's sender has asked for credit for blocks that have yet to arrive.
+    pub fn has_announced(&self, id: StreamId) -> bool {
+        self.inflow(id).is_some_and(|it| it.asked_to > it.window.spent + it.window.forfeited)
+    }
+
     /// Drops a stream's withheld credit, and returns how much that was.
     pub fn drop_withheld(&mut self, id: StreamId) -> u32 {
         let flow = self.streams.get_mut(&id).and_then(|stream| stream.inflow.as_mut());

@@ -6,10 +6,12 @@
 //! it what has happened, and calls its `tick` once every [`TICK`]. It answers with the credit that
 //! is due, of which the caller grants as much as it has memory for. A [`BacklogController`] applies
 //! the same rule for idle credit to the blocks that a sender has queued for its socket. A [`Pacer`]
-//! holds blocks and credit back while the network has a queue.
+//! holds blocks and credit back while the network has a queue, and an [`IntakeController`] keeps windows
+//! to what their blocks' next hop takes.
 
 mod allowance;
 mod backlog;
+mod intake;
 mod pace;
 mod slots;
 mod window;
@@ -18,6 +20,7 @@ use std::time::Duration;
 
 pub use self::allowance::AllowanceController;
 pub use self::backlog::BacklogController;
+pub use self::intake::{InHand, IntakeController};
 pub use self::pace::{Crowds, Direction, Mark, PaceReport, Pacer};
 pub use self::slots::{SlotController, SlotDemand};
 pub use self::window::{Bounds, Occupancy, WindowController};

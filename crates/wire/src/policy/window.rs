@@ -36,6 +36,8 @@ pub struct Bounds {
     largest: u32,
     /// The most that a slow stream moves in one step.
     burst: u32,
+    /// The most that a stream may hold just now, whatever its window.
+    ceiling: u32,
 }
 
 impl Bounds {
@@ -51,7 +53,13 @@ impl Bounds {
         let first = first.clamp(1, largest);
         let burst =
             ((spare_pages / SPARE_FOR_BURST).min(BURST_WINDOW) as u32).clamp(first, largest);
-        Self { side, first, largest, burst }
+        Self { side, first, largest, burst, ceiling: u32::MAX }
+    }
+
+    /// The same, for a stream that may hold no more than `ceiling` just now. Its window keeps its size.
+    #[must_use]
+    pub fn under(self, ceiling: u32) -> Self {
+        Self { ceiling, ..self }
     }
 
     /// The size that a window starts with.
@@ -210,8 +218,9 @@ impl WindowController {
             // whether the credit came back or was spent in the meantime.
             self.size = self.size.max(self.wanted.min(bounds.first));
         }
-        let room = self.size.saturating_sub(pages.held);
-        if room >= self.step(self.size) || self.is_stuck(pages) { room } else { 0 }
+        let size = self.size.min(bounds.ceiling);
+        let room = size.saturating_sub(pages.held);
+        if room >= self.step(size) || self.is_stuck(pages) { room } else { 0 }
     }
 
     /// When the stream holds fewer pages than this, it is worth asking again what is

@@ -87,6 +87,10 @@ impl Machine {
         (self.ip, PORT).into()
     }
 
+    pub(super) fn metrics_address(&self) -> SocketAddr {
+        (self.ip, PORT + 1).into()
+    }
+
     /// Only a storage node or a catalog member has one.
     pub(super) fn device(&self) -> Device {
         self.disk.borrow().as_ref().expect("it has a disk").device().clone()

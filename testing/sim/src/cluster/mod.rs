@@ -10,6 +10,7 @@
 //! - `rollback` is its last part but one, in which the catalog loses disks.
 //! - `restarts` is a history of its own, which tries the audit's rules.
 //! - `grey` is one of gateways that half work.
+//! - `crowded` is one of full links, with no fault.
 //! - `rules` is another, which has no servers, but only the catalog's rules.
 //! - `verdict` lists the checks, and `trace` shows what happened.
 //!
@@ -17,6 +18,7 @@
 
 mod absence;
 mod credentials;
+mod crowded;
 mod disk;
 mod ending;
 mod faults;
@@ -67,6 +69,9 @@ pub(crate) struct Focus {
     /// Has only gateways that half work, one at a time, and times the calls that meet them.
     #[arg(long)]
     only_grey: bool,
+    /// Has only full links and gateways that stall, and allows no failure, move or repair.
+    #[arg(long)]
+    only_load: bool,
     /// Mixes features on the same names, and holds every answer against the model of a bucket.
     #[arg(long)]
     only_model: bool,
@@ -100,6 +105,7 @@ impl Focus {
             .or(self.with_folders.then_some("--with-folders"))
             .or(self.in_zones.then_some("--in-zones"))
             .or(self.only_grey.then_some("--only-grey"))
+            .or(self.only_load.then_some("--only-load"))
             .or(self.only_rules.then_some("--only-rules"))
             .or(self.only_restarts.then_some("--only-restarts"))
     }
@@ -153,6 +159,8 @@ pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
         return zones::EVENTS.map(String::from).into();
     } else if focus.only_grey {
         return load::RACES.map(String::from).into();
+    } else if focus.only_load {
+        return crowded::EVENTS.map(String::from).into();
     } else if focus.only_rules {
         return Feature::pairs(&rules::FEATURES);
     } else if focus.only_model {

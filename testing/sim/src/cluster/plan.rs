@@ -42,7 +42,21 @@ pub(super) struct Plan {
     pub(super) restores_before_sharing: bool,
     /// Those that meet in a history of the model.
     pub(super) features: Features,
+    pub(super) crowd: Option<Crowd>,
     pub(super) focus: Focus,
+}
+
+/// The transfers of a history that has only load, and what they meet.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Crowd {
+    pub(super) uploads: usize,
+    pub(super) downloads: usize,
+    pub(super) object_bytes: usize,
+    /// Of each gateway's link, in both directions together.
+    pub(super) bytes_per_second: u64,
+    pub(super) long_pause: Duration,
+    /// In place of all that, very many transfers begin at once.
+    pub(super) is_storm: bool,
 }
 
 #[derive(Debug)]
@@ -69,7 +83,9 @@ pub(super) struct Settings {
     pub(super) cache_mib: Option<u64>,
     pub(super) storage_memory_mib: u64,
     pub(super) max_streams: u32,
+    pub(super) serves_metrics: bool,
     pub(super) max_chunk_age: Duration,
+    pub(super) open_chunk_lifetime: Duration,
     pub(super) election_timeout: Duration,
     pub(super) clock_period: Duration,
     pub(super) grace: Duration,
@@ -176,6 +192,7 @@ impl Plan {
             zones: 0,
             restores_before_sharing: false,
             features: Features::new(),
+            crowd: None,
             focus: Focus::default(),
         };
         plan.settings.cache_mib = dice.pick(&[Some(0), Some(0), Some(1), None]);
@@ -187,7 +204,39 @@ impl Plan {
         if focus.in_zones {
             plan.put_in_zones(dice);
         }
+        if focus.only_load {
+            plan.fill_links(dice);
+        }
         plan.with(focus)
+    }
+
+    /// The settings that make a history short would end slow uploads, so these are the defaults.
+    fn fill_links(&mut self, dice: &mut Dice) {
+        let (storage_nodes, gateways) = (dice.pick(&[3, 7]), dice.pick(&[1, 1, 2]));
+        self.size = Size { storage_nodes, gateways, keepers: 1, shards: 1, members: 3 };
+        (self.upgrades, self.has_classes, self.has_mixed_sizes) = (false, false, false);
+        self.disk_latency = self.disk_latency.min(Duration::from_millis(3));
+        self.network.latency = self.network.latency.min(Duration::from_micros(200));
+        let minutes = |count: u64| Duration::from_secs(60 * count);
+        let settings = &mut self.settings;
+        (settings.gateway_memory_mib, settings.storage_memory_mib) = (1024, 256);
+        (settings.cache_mib, settings.max_streams, settings.serves_metrics) = (Some(0), 128, true);
+        settings.paces_bulk = true;
+        (settings.max_chunk_age, settings.open_chunk_lifetime) = (minutes(1), minutes(5));
+        (settings.grace, settings.dead_after) = (minutes(10), minutes(10));
+        (settings.abandon_after, settings.retry_window) = (minutes(60), minutes(15));
+        (settings.scrub_pause, settings.election_timeout) =
+            (minutes(60), Duration::from_millis(500));
+        // A gateway that stops for long is rightly left, if there is another.
+        let long_pause = dice.millis(if gateways == 1 { &[700, 1500] } else { &[100] });
+        self.crowd = Some(Crowd {
+            uploads: dice.pick(&[16, 48, 96]),
+            downloads: dice.pick(&[0, 0, 64]),
+            object_bytes: dice.pick(&[1, 2]) << 20,
+            bytes_per_second: dice.pick(&[6_250_000, 12_500_000]),
+            long_pause,
+            is_storm: gateways == 1 && dice.0.f64() < 0.2,
+        });
     }
 
     fn put_in_zones(&mut self, dice: &mut Dice) {
@@ -265,6 +314,8 @@ impl Settings {
             storage_memory_mib: dice.pick(&[32, 256]),
             max_streams: dice.pick(&[4, 128]),
             max_chunk_age: dice.millis(&[50, 500, 30_000]),
+            serves_metrics: false,
+            open_chunk_lifetime: Duration::from_secs(8),
             election_timeout: dice.millis(&[150, 500, 500]),
             clock_period: dice.millis(&[250, 1000]),
             grace: dice.millis(&[500, 3000]),

@@ -50,7 +50,7 @@ impl Server {
             cluster_id: CLUSTER_ID.to_owned(),
             generation,
             listen: machine.address(),
-            metrics: None,
+            metrics: settings.serves_metrics.then(|| machine.metrics_address()),
             metrics_token_file: None,
             ca: credentials.path("ca.pem").into(),
             certificate,
@@ -81,7 +81,7 @@ impl Server {
                     catalog,
                     scrub_rate: Rate(200_000_000),
                     scrub_pause: Time(settings.scrub_pause),
-                    open_chunk_lifetime: Time::secs(8),
+                    open_chunk_lifetime: Time(settings.open_chunk_lifetime),
                     ..keelhaul_storage::Config::new(node, "data")
                 };
                 Self::Storage(config, settings.tuning)

@@ -17,8 +17,11 @@ pub(super) const URGENT_PASS: &str = "auditing the disks at once";
 
 pub(super) const MOVING: &str = "a key range is moving";
 
+/// What a gateway or a keeper logs when it takes a storage node for down.
+pub(super) const LINK_DOWN: &str = "storage link is down";
+
 /// Log messages that show a history to have reached something rare, and so are counted.
-pub(crate) const MILESTONES: [&str; 12] = [
+pub(crate) const MILESTONES: [&str; 13] = [
     "another keeper has taken part",
     "leaving out the groups that cannot have been harmed",
     "evening out the shards",
@@ -26,6 +29,7 @@ pub(crate) const MILESTONES: [&str; 12] = [
     URGENT_PASS,
     "a chunk is damaged",
     MOVING,
+    LINK_DOWN,
     "a storage node is down",
     "copied another member's store",
     "dropping a seal whose write was torn",

@@ -53,6 +53,8 @@ pub(crate) enum Check {
     Isolation,
     /// A gateway that half works delays no call for long, while others are well.
     Promptness,
+    /// Full links and stalling gateways fail no call, move no upload, and cause no repair and no copies.
+    Load,
     /// Over a slow and lossy link, every transfer to and from a healthy cluster succeeds.
     Transfers,
     /// Once the faults stop, the cluster becomes healthy, finishes its changes, and answers every call.

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use keelhaul_model::level;
 use keelhaul_model::{ShardId, Term};
-use keelhaul_mux::{Connection, Dialer, Health, Line};
+use keelhaul_mux::{Connection, Dialer, Health, Line, await_peer};
 use parking_lot::Mutex;
 use prost::Message;
 use tokio::sync::watch;
@@ -277,7 +277,7 @@ impl Members {
             }
             self.send(index, &request).await.map(|response| response.status)
         });
-        if let Ok(result) = timeout(SILENT_AFTER, &mut probe).await {
+        if let Ok(result) = await_peer(SILENT_AFTER, &mut probe).await {
             return result;
         }
         self.learn(index, None);

@@ -61,6 +61,12 @@ impl Body {
         Self { declares_size: false, stalls: vec![bytes.len(); 6], ..Self::plain(bytes) }
     }
 
+    /// It stalls for an hour after its first block.
+    pub(super) fn resting(bytes: &'static [u8]) -> Self {
+        let stalled_until = Some(Instant::now() + Duration::from_secs(3600));
+        Self { stalls: vec![BLOCK_SIZE], stalled_until, ..Self::plain(bytes) }
+    }
+
     /// One that may stall or fail, and may be a pipe.
     pub(super) fn draw(bytes: &'static [u8]) -> Self {
         let count = kernel::pick(&[0, 0, 1, 3]) * usize::from(bytes.len() > BLOCK_SIZE);

@@ -272,6 +272,26 @@ pub(super) async fn time_a_round(client: &Client, size: usize) -> [Duration; 3] 
     std::array::from_fn(|step| times[step + 1] - times[step])
 }
 
+pub(super) const SCRIPTS_BUCKET: &str = scripts::BUCKET;
+
+/// Puts a new object of `size` bytes into that bucket, and gives its name and its bytes.
+pub(super) async fn save(
+    client: &Client,
+    size: usize,
+) -> keelhaul_client::Result<(String, &'static [u8])> {
+    let number = history::next_number();
+    let (name, bytes) = (format!("saved-{number}"), content(number, size));
+    client.put(scripts::BUCKET, &name, Body::plain(bytes), PutOptions::default()).await?;
+    Ok((name, bytes))
+}
+
+/// Begins a large upload that sends one block, and then rests until the history has ended.
+pub(super) async fn begin_and_rest(client: &Client) {
+    let number = history::next_number();
+    let (name, body) = (format!("resting-{number}"), Body::resting(content(number, STRIPE_BYTES)));
+    _ = client.put(scripts::BUCKET, &name, body, PutOptions::default()).await;
+}
+
 /// Stands for a catalog that loses the record of every object that the scripts have saved.
 pub(super) async fn lose_records(client: &Client) {
     for (bucket, name) in objects(client).await.iter().filter(|it| it.0 == scripts::BUCKET) {
