@@ -22,6 +22,7 @@ The record cannot simply be ignored: once the nodes have entered the new generat
 
 - The record cannot say that its load never began. A copy of the folder keeps saying so, which is just what Kubernetes leads to.
 - A filled shard is no sign that its generation has served. The guards are written just before the map.
+- A large salvage may be with members that leave the topology between two runs. On one machine those are started for the load.
 - One wish must carry over after all: that the token key is replaced. The earlier run may have done half of that.
 
 ## The cost

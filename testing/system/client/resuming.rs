@@ -262,3 +262,13 @@ fn p2_c_an_upload_that_goes_on_from_its_last_part_is_still_held_to_its_size() {
     shell.fails(&format!("{UP} --size 60MiB"), 1, "size");
     shell.fails("stat kh://farm/master", 3, "not found");
 }
+
+#[test]
+fn a_draft_does_not_keep_a_folder_in_the_way_of_a_sync_that_deletes() {
+    let shell = Shell::new();
+    shell.write("down/master/take/.keelhaul-a1b2c3-draft.part", "half");
+    shell.write("master", "whole");
+    shell.ok(UP);
+    shell.ok("sync kh://farm down --delete");
+    assert_has_only(&shell, b"whole");
+}

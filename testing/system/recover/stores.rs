@@ -129,3 +129,19 @@ async fn a_shard_that_only_one_member_has_is_not_left_on_that_disk() {
     farm.cluster.recover(&[]);
     assert_eq!(count(&mut farm, 0..50, 1).await, 50);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn members_that_leave_the_topology_between_two_runs_still_load_their_salvage() {
+    let mut farm = farm(2).await;
+    save(&farm, 0..50, 1).await;
+    farm.cluster.wait_healthy();
+    farm.cluster.run(&["cluster", "down", farm.dir()]);
+    interrupt(&farm.cluster, &[IN_STORES], "waiting until");
+    farm.cluster.kill_all();
+    let path = farm.cluster.dir().join("topology.toml");
+    let mut topology: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    topology["nodes"].as_array_mut().unwrap().retain(|node| node.get("shard") != Some(&1.into()));
+    fs::write(path, topology.to_string()).unwrap();
+    farm.cluster.recover(&[]);
+    assert_eq!(count(&mut farm, 0..50, 1).await, 50);
+}

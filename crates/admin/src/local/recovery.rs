@@ -57,6 +57,12 @@ impl Cluster {
         );
     }
 
+    /// Starts the members that have left the topology. An earlier run may have left its salvage in their stores.
+    pub(crate) fn start_former_members(&self) -> Salvaging {
+        let members = self.draining().filter(|it| it.role == Role::Catalog && it.has_data());
+        Salvaging(self.start_with_data(members.map(Unit::for_salvage)))
+    }
+
     /// Gives those that it has started, once they listen.
     fn start_with_data(&self, units: impl Iterator<Item = Unit>) -> Vec<Unit> {
         // A member that has just been put in the topology has no config until the shards are renewed.

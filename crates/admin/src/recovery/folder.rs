@@ -90,11 +90,14 @@ pub async fn recover(dir: &Path, wishes: Wishes<'_>) -> anyhow::Result<()> {
         leaves_island: plan.leaves_island,
         is_unattended: cluster.is_some(),
     };
+    let holders = cluster.as_ref().filter(|_| retired.is_in_stores && !retired.is_written);
+    let holders = holders.map(Cluster::start_former_members);
     let loaded = tokio::select! {
         loaded = recovery.load(generation, &roster, file, &restraints, retired.at) => loaded,
         error = until_a_shard_stops(cluster.as_ref()) => Err(error),
     };
     let _ = fs::remove_dir_all(dir.join(REPLICAS));
+    drop(holders);
     loaded?;
     Ledger::edit(dir, |ledger| ledger.confirm_members(&roster))?;
     cluster.iter().try_for_each(Cluster::release_members)?;

@@ -196,6 +196,12 @@ pub(super) fn is_open_file(path: &Path) -> bool {
     statfs(files::folder_of(path)).is_ok_and(|it| it.f_type == PROC_SUPER_MAGIC)
 }
 
+/// For a folder that is to go, where no download can go on from them.
+pub(crate) fn remove_drafts(root: &Path) {
+    let entries = WalkDir::new(root).follow_root_links(false).into_iter().flatten();
+    entries.filter(|it| is_draft(it.path())).for_each(|it| _ = fs::remove_file(it.path()));
+}
+
 /// Removes `root` and the folders in it, as far as they hold no file.
 pub(crate) fn remove_empty_folders(root: &Path) {
     let entries =

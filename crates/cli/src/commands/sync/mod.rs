@@ -187,7 +187,10 @@ impl Synchronizer {
                 && self.args.delete
                 && path.is_dir()
             {
-                block_in_place(|| cp::local::remove_empty_folders(path));
+                block_in_place(|| {
+                    cp::local::remove_drafts(path);
+                    cp::local::remove_empty_folders(path);
+                });
             }
             self.copier.copy(Pair { source, dest }).await?;
         }
