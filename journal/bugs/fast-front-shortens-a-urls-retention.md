@@ -6,10 +6,12 @@
 
 **Cause.** The catalog keeps a version for the time that the front says is left. That was by the slower of the front's clock and the signer's, but the signer's was read only from headers.
 
-**Fix.** A URL's date counts too. One of version 2 has none, so the front also asks a gateway. Either alone would leave a gap, since a front that runs inside a gateway shares its clock.
+**Fix.** The front asks a gateway for the time too.
+
+**What failed.** We also took a URL's own date for the signer's clock. An independent test of that showed a version locked for the URL's whole age past its date, and a date in the past accepted, with no wrong clock. We took it out.
 
 **Test.** `test_a_front_whose_clock_is_fast_shortens_no_retention`.
 
-**Cost.** A retention that comes by a URL outlasts its date by the URL's age. A URL of version 2 at a gateway's own front still rests on that one machine's clock.
+**What is left.** A presigned PUT at a front whose gateway is ahead too, as on one machine. That needs a gateway's date to be bounded from above by the storage nodes'.
 
 **Topic:** In gateways and the S3 front.

@@ -6,7 +6,8 @@
 
 **Cause.** The tombstone kept the deleted version's date only if that was in the delete's own second. Its purge lost the date too.
 
-**Fix.** A tombstone always keeps the date, and its purge hands that to the range's guard. A date that is still to come is cut to the present there, or one fast clock would spoil the dates of every new name in the range.
+**Fix.** A tombstone always keeps the date, and its purge hands that to the range's guard. The guard's date counts only while it is not in the future. We first cut it to the
+present at the purge, but an independent test of that showed that the leader's own clock may be the fast one. Every new name in the range then got 412 for its own date, until the true time had caught up.
 
 **Test.** `p4_a_a_put_that_is_dated_before_a_deleted_version_knows_of_that_ones_date`.
 

@@ -98,11 +98,6 @@ pub(crate) fn date(headers: &HeaderMap) -> Option<OffsetDateTime> {
     }
 }
 
-/// When a presigned URL says that it was signed. One of version 2 does not.
-pub(crate) fn date_of_url(uri: &Uri) -> Option<OffsetDateTime> {
-    version_4_date(&parameters(uri).find(|it| it.0 == "x-amz-date")?.1)
-}
-
 /// When a presigned URL, or a form with these `fields`, ends, in Unix seconds.
 pub(crate) fn expiry(uri: &Uri, fields: &[Field]) -> Option<u64> {
     let parameter = |wanted| parameters(uri).find(|it| it.0 == wanted).map(|it| it.1);
@@ -112,7 +107,7 @@ pub(crate) fn expiry(uri: &Uri, fields: &[Field]) -> Option<u64> {
     } else if parameter("signature").is_some() {
         parameter("expires")?.parse().ok()?
     } else {
-        let start = date_of_url(uri)?.unix_timestamp();
+        let start = version_4_date(&parameter("x-amz-date")?)?.unix_timestamp();
         start.checked_add(parameter("x-amz-expires")?.parse().ok()?)?
     };
     u64::try_from(end).ok()

@@ -56,7 +56,7 @@ pub struct Guard {
     /// No alias whose receipt has been purged was higher.
     #[prost(uint64, tag = "12")]
     pub alias_floor: u64,
-    /// Nor had any purged tombstone a later date, unless that was still to come.
+    /// Nor had any purged tombstone a later date, but for those that were still to come.
     #[prost(uint64, tag = "13")]
     pub former_ms: u64,
     /// Set if the catalog has been restored from a backup.
@@ -145,6 +145,12 @@ impl Guard {
     /// At least this much real time has passed since a record was given `stamp_ms`.
     pub fn age(&self, clock: Clock, stamp_ms: Stamp) -> Duration {
         Duration::from_millis(self.now_ms(clock).saturating_sub(stamp_ms.0))
+    }
+
+    /// Its [`former_ms`](Self::former_ms), unless that is after `wall_ms`. A clock that was once fast would
+    /// otherwise spoil the date of every new name.
+    pub fn former_ms_at(&self, wall_ms: u64) -> u64 {
+        if self.former_ms <= wall_ms { self.former_ms } else { 0 }
     }
 
     /// The dates of which it refuses keys, uploads or both.

@@ -121,7 +121,7 @@ impl Purgeable {
             }
             Self::Tombstone(tombstone) => {
                 guard.floor = guard.floor.max(tombstone.version);
-                guard.former_ms = guard.former_ms.max(tombstone.former_ms.min(wall_ms));
+                guard.former_ms = guard.former_ms_at(wall_ms).max(tombstone.former_ms.min(wall_ms));
             }
             Self::Fence(fence) if fence.brief => {}
             Self::Fence(fence) => {

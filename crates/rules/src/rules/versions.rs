@@ -74,7 +74,9 @@ impl Versions<'_> {
             let key = self.at.tombstone();
             let tombstone = view.get::<Tombstone>(&key)?.inspect(|_| view.remove(key));
             let (last, former_ms) = tombstone
-                .map_or((view.guard.floor, view.guard.former_ms), |it| (it.version, it.former_ms));
+                .map_or((view.guard.floor, view.guard.former_ms_at(view.context.wall_ms)), |it| {
+                    (it.version, it.former_ms)
+                });
             return Ok((last.next(), former_ms));
         };
         let (version, former_ms) = (Version(latest.record.info.version), latest.last_date_ms());

@@ -30,3 +30,13 @@ fn p4_a_a_put_that_is_dated_before_a_deleted_version_knows_of_that_ones_date() {
         assert_eq!(second.former_ms(), Some(first.modified_ms), "purged: {is_purged}");
     }
 }
+
+#[test]
+fn a_clock_that_was_fast_spoils_no_date_once_its_tombstones_have_gone() {
+    let mut shard = Shard { lead_ms: 24 * crate::HOUR_MS, ..Shard::default() };
+    write(&mut shard, true);
+    write(&mut shard, false);
+    shard.purge();
+    shard.lead_ms = 0;
+    assert_eq!(write(&mut shard, true).expect("an object").former_ms(), None);
+}

@@ -36,6 +36,8 @@ struct Shard {
     is_full: bool,
     /// How long ago the next commands were sent, by their senders' clocks.
     lag_ms: u64,
+    /// How far every wall clock is ahead.
+    lead_ms: u64,
 }
 
 impl Keys for Shard {
@@ -76,7 +78,7 @@ impl Shard {
     }
 
     fn wall_ms(&self) -> u64 {
-        START_MS + self.now_ms
+        START_MS + self.now_ms + self.lead_ms
     }
 
     /// Lets an hour pass, and removes all that is then due.

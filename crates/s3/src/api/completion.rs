@@ -146,8 +146,7 @@ async fn join(
     let begun_on = page.upload.as_ref().and_then(|it| it.begun_on);
     let unrecorded = detail_of(page).retain_until_ms.filter(|_| begun_on.is_none());
     if let Some(until_ms) = unrecorded {
-        let retention =
-            retention::until(caller, until_ms, (&request.headers, &request.uri)).await?;
+        let retention = retention::until(caller, until_ms, &request.headers).await?;
         options.retention = Some(retention).filter(|it| it.left_ms > 0);
     }
     (options.tag, options.based_on) =

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use http::{HeaderMap, StatusCode, Uri};
+use http::{HeaderMap, StatusCode};
 use keelhaul_client::{ObjectInfo, Retention, SetOptions};
 use keelhaul_model::now_ms;
 
@@ -53,7 +53,7 @@ pub(super) async fn put_object_retention(
     let retention = until(
         caller,
         until_ms(mode.as_ref().map(Mode::as_str), retain_until_date)?,
-        (&request.headers, &request.uri),
+        &request.headers,
     )
     .await?;
     expect_future(retention)?;
@@ -85,8 +85,7 @@ pub(super) async fn asked<T>(
         return Err(s3_error!(AccessDenied, "The URL does not allow a retention."));
     }
     let date = date.and_then(|it| Timestamp::parse(TimestampFormat::DateTime, &it).ok());
-    let retention =
-        until(caller, until_ms(mode.as_deref(), date)?, (&request.headers, &request.uri)).await?;
+    let retention = until(caller, until_ms(mode.as_deref(), date)?, &request.headers).await?;
     check_rights(caller, at)?;
     // The cluster refuses these too, but gives a repeat its result first.
     if !caller.attempt.may_be_repeat {
@@ -106,10 +105,11 @@ pub(super) fn check_rights(caller: &Caller, (bucket, name): (&str, &str)) -> S3R
 pub(super) async fn until(
     caller: &Caller,
     until_ms: u64,
-    signed: (&HeaderMap, &Uri),
+    headers: &HeaderMap,
 ) -> S3Result<Retention> {
-    let signed_at = signed::date(signed.0).or_else(|| signed::date_of_url(signed.1));
-    let signed_ms = signed_at.map_or(u64::MAX, |it| (it.unix_timestamp() as u64 + 1) * 1000);
+    // A presigned URL's date may be days old.
+    let signed_ms =
+        signed::date(headers).map_or(u64::MAX, |it| (it.unix_timestamp() as u64 + 1) * 1000);
     let gateways_ms = Box::pin(caller.client.wall_ms()).await.map_err(to_s3)?;
     Ok(Retention {
         until_ms,
