@@ -292,8 +292,9 @@ impl Filesystem for Binding {
         let access = match flags.acc_mode() {
             _ if has(flags, OFlags::TRUNC) => Access::Replace,
             OpenAccMode::O_RDONLY => Access::Read,
-            OpenAccMode::O_WRONLY if !has(flags, OFlags::APPEND) => Access::Write,
-            _ => Access::Edit,
+            _ if has(flags, OFlags::APPEND) => Access::Append,
+            OpenAccMode::O_WRONLY => Access::Write,
+            OpenAccMode::O_RDWR => Access::Edit,
         };
         match self.call(inode, |it| it.open(request.pid(), inode.0, access)) {
             Ok((handle, kind)) => reply.opened(FileHandle(handle), open_flags(kind)),

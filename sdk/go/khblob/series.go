@@ -24,11 +24,24 @@ type series struct {
 
 // keep gives the series a keeper, unless it has one or has ended. If that fails, the next seek tries again.
 func (s *series) keep(get func() (*keelhaul.Reader, error)) {
+	if !s.offer(nil) {
+		return
+	}
+	// No lock is held meanwhile, or a Close would wait for the cluster.
+	if keeper, err := get(); err == nil && !s.offer(keeper) {
+		keeper.Close()
+	}
+}
+
+// offer reports whether the series lacked a keeper, in which case it takes this one.
+func (s *series) offer(keeper *keelhaul.Reader) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open > 0 && s.keeper == nil {
-		s.keeper, _ = get()
+	lacks := s.open > 0 && s.keeper == nil
+	if lacks {
+		s.keeper = keeper
 	}
+	return lacks
 }
 
 // add changes the count of its open readers, and returns that.

@@ -125,3 +125,22 @@ fn saved_files_can_be_swapped_and_rotated() {
         );
     });
 }
+
+#[test]
+fn a_job_whose_folder_is_the_current_one_is_saved() {
+    scene(|scene| {
+        std::fs::create_dir(&scene.dir).unwrap();
+        let mut run = scene.cluster.command();
+        run.current_dir(&scene.dir).args([
+            "run",
+            "kh://video",
+            ".",
+            "--",
+            "sh",
+            "-c",
+            "printf new > a",
+        ]);
+        crate::scene::succeeded(run.output().unwrap());
+        assert_eq!(scene.text("a").as_deref(), Some("new"));
+    });
+}

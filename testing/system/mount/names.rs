@@ -77,7 +77,7 @@ fn names_that_are_no_longer_used_are_forgotten() {
 const REFUSED: &str = r#"
 import errno, fcntl, os
 for call in (
-    lambda: open("in/a", "a"), lambda: open("in/a", "r+"), lambda: os.link("in/a", "b"),
+    lambda: open("in/a", "r+"), lambda: os.link("in/a", "b"),
     lambda: os.symlink("in/a", "b"), lambda: os.rename("in", "b"),
     lambda: fcntl.flock(open("in/a"), fcntl.LOCK_EX), lambda: open(b"\xff", "w"),
     lambda: os.makedirs("/".join(["d" * 200] * 6)),
@@ -93,7 +93,7 @@ fn what_cannot_be_done_safely_is_refused_and_changes_nothing() {
     scene(|scene| {
         scene.put("in/a", "old");
         let output = scene.job("python3 -c \"$REFUSED\"").env("REFUSED", REFUSED).output().unwrap();
-        let refusals = "EPERM EPERM EPERM EPERM EXDEV ENOLCK EILSEQ ENAMETOOLONG ";
+        let refusals = "EPERM EPERM EPERM EXDEV ENOLCK EILSEQ ENAMETOOLONG ";
         assert_eq!(crate::scene::succeeded(output), refusals);
         let said =
             failed(scene.command("run").args(["--read-only", "--", "sh", "-c", "rm $D/in/a"])).1;

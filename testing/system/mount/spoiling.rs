@@ -129,3 +129,14 @@ os.execlp('umount', 'umount', f'/proc/{os.getpid()}/stat')\"";
         assert_eq!(scene.names(), ["a"]);
     });
 }
+
+#[test]
+fn a_refused_append_or_cut_fails_its_job() {
+    scene(|scene| {
+        scene.put("a", "old");
+        for write in ["echo more >> a", "python3 -c 'import os; os.truncate(\"a\", 1)'"] {
+            let script = format!("set +e; {write} 2> /dev/null; rm a; exit 0");
+            assert_spoiled(scene, &mut scene.job(&script), "in place");
+        }
+    });
+}

@@ -15,6 +15,7 @@ fn an_upload_during_a_job_is_replaced_only_if_the_job_asked_for_that() {
             (Some("old"), "echo > a; mv a c", ":", 0, "theirs"),
             (Some("old"), "mv b a; rm a", ":", 0, "theirs"),
             (Some("old"), "mv a c", ":", 4, "theirs"),
+            (Some("old"), "cat a", "mv a c; rm c", 1, "theirs"),
             (Some("old"), "rm a; printf mine >> a", ":", 4, "theirs"),
             (Some("old"), "sort -o a a", ":", 4, "theirs"),
             (Some(""), "touch a", ":", 0, "theirs"),

@@ -355,9 +355,9 @@ fn s_6_a_slow_machine_refuses_an_expired_token_while_another_is_down() {
             }
             let is_expired = async || is_refused(client_at(lab, "gateway-0", &token)).await;
             eventually("it has expired by the other clocks", is_expired).await;
-            lab.kill("storage-1");
+            ["storage-1", "catalog-0-1"].into_iter().for_each(|node| lab.kill(node));
             // The gateway asks the storage nodes several times meanwhile.
-            for _ in 0..30 {
+            for _ in 0..45 {
                 tokio::time::sleep(Duration::from_secs(1)).await;
                 assert!(is_expired().await);
             }

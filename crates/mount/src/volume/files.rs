@@ -23,8 +23,10 @@ const TAKEN: Error =
 pub enum Access {
     /// Only to read.
     Read,
-    /// To change what it has, or add to it.
+    /// To read and write. Many readers try that first, so its refusal does not spoil the job.
     Edit,
+    /// To add to it.
+    Append,
     /// Only to write. It may yet be emptied first, as `sort -o` does.
     Write,
     /// To write it from nothing.
@@ -58,8 +60,12 @@ impl Volume {
                 let name = state.unsaved.name_of(inode, &version);
                 let is_offered = (replaces(&version) || access == Access::Write)
                     && state.inodes.offer_blank(thread, Blank { name, version });
-                let refusal = Error::Refused(Errno::PERM, IN_PLACE);
-                return Err(if is_offered { Errno::STALE.into() } else { refusal });
+                let refusal = if access == Access::Edit { Error::Refused } else { Error::Damaged };
+                return Err(if is_offered {
+                    Errno::STALE.into()
+                } else {
+                    refusal(Errno::PERM, IN_PLACE)
+                });
             }
             Node::Blank(blank) if can_write && replaces(&blank.version) => {
                 self.begin(inode, &blank.name, Some(&blank.version), Claim::Yield)?
@@ -186,7 +192,7 @@ impl Volume {
             }
             (Node::Draft(written), _) => written.draft.resize(size),
             _ if self.describe(inode, &node).size == size => Ok(()),
-            _ => Err(Error::Refused(Errno::PERM, IN_PLACE)),
+            _ => Err(Error::Damaged(Errno::PERM, IN_PLACE)),
         }
     }
 

@@ -9,7 +9,10 @@ use super::listing::Listing;
 use super::state::{Open, State};
 use super::unsaved::{Change, Claim, Pending};
 use super::{Attributes, Kind, Volume};
-use crate::{Handle, Inode, Result, Thread};
+use crate::{Error, Handle, Inode, Result, Thread};
+
+const REPLACED: Error =
+    Error::Damaged(Errno::STALE, "it has been replaced since the job read it, and so is not moved");
 
 impl Volume {
     /// Opens a folder, to list it.
@@ -59,13 +62,10 @@ impl Volume {
         self.admit_writer(thread)?;
         let name = self.path(folder, name)?;
         let state = &mut *self.state.lock();
-        let seen = match state.unsaved.get(&name) {
-            Some(pending) => pending.seen,
-            // A job that encodes a master and then removes it means that one, and not a later upload.
-            None => {
-                Some(state.unsaved.version_read(&name).or(state.seen(&name)).ok_or(Errno::STALE)?)
-            }
-        };
+        let seen = meant(state, &name);
+        if seen.is_none() && state.unsaved.get(&name).is_none() {
+            return Err(Errno::STALE.into());
+        }
         state.unsaved.keep_folders(&name);
         state.unsaved.vacate(&name, seen).inspect(Change::discard);
         Ok(())
@@ -83,6 +83,9 @@ impl Volume {
         self.admit_writer(thread)?;
         let (from, to) = (self.path(folder, name)?, self.path(new_folder, new_name)?);
         let state = &mut *self.state.lock();
+        if meant(state, &from) != state.seen(&from) {
+            return Err(REPLACED);
+        }
         let change = movable(state, &from).ok_or(Errno::XDEV)?;
         if let Change::Write(written) = &change {
             written.draft.rename(Some(to.clone()));
@@ -98,6 +101,13 @@ impl Volume {
         state.unsaved.keep_folders(&to);
         Ok(())
     }
+}
+
+/// The saved version that a job means to take away from `name`. One that encodes a master and then removes or
+/// moves it means that one, and not a later upload.
+fn meant(state: &State, name: &str) -> Option<u64> {
+    let read = state.unsaved.version_read(name).filter(|_| state.unsaved.get(name).is_none());
+    read.or(state.seen(name))
 }
 
 /// The change that gives another name what `name` shows, unless that must be copied.

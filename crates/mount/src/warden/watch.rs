@@ -38,6 +38,10 @@ pub fn keep_watch(arguments: &[OsString]) -> io::Result<()> {
     if let (Some(program), Ok(())) = (job.first(), line.read_exact(&mut [0])) {
         let mut command = Command::new(program);
         command.args(&job[1..]).stdin(input);
+        // The folder that this process is in now lies beneath the mount.
+        if std::env::current_dir().is_ok_and(|it| it == folder.path) {
+            command.current_dir(&folder.path);
+        }
         supervise(command, group, &line)?;
     }
     folder.clear();
