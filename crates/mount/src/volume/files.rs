@@ -46,10 +46,12 @@ impl Volume {
             self.admit_reader(thread)?
         }
         let node = self.state.lock().inodes.get(inode)?.clone();
-        if !matches!(node, Node::Saved(_)) {
+        let replaces = |it: &Version| access == Access::Replace || it.info.size == 0;
+        // An offer lasts until its draft has begun, or another opener would meanwhile get an inode of its own.
+        let begins = matches!(&node, Node::Blank(it) if can_write && replaces(&it.version));
+        if !begins && !matches!(node, Node::Saved(_)) {
             self.state.lock().inodes.end_offer(thread);
         }
-        let replaces = |it: &Version| access == Access::Replace || it.info.size == 0;
         let written = match node {
             Node::Folder(_) => return Err(Errno::ISDIR.into()),
             Node::Saved(version) if !can_write => {
