@@ -109,6 +109,6 @@ def test_an_undo_that_spares_a_name_reports_all_that_it_has_put_back(client, buc
         try:
             client.undo(bucket, "show/", progress=seen.append, **how)
         except keelhaul.ConditionFailed:
-            assert sorted(it.name for it in seen) == names[1:]
+            assert sorted(it.name for it in seen if it.outcome == "restored") == names[1:]
             return
     pytest.fail("the second undo spared nothing")

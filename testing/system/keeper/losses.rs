@@ -491,15 +491,17 @@ fn p1_c_several_dead_nodes_can_be_removed_and_what_only_they_had_is_named() {
         Harness::start_unhedged(Cluster::builder().storage(6).set("keeper.dead_after=3s"));
     cluster.fill("objects", 200);
     cluster.wait_healthy();
+    // Each object is one chunk, and a put that was tried twice leaves one more.
+    let chunks = || cluster.admin_status()["chunks"].as_u64().unwrap() as usize;
+    let all = chunks();
     (0..3).for_each(|n| cluster.kill(&format!("storage-{n}")));
-    // Each object is one chunk. How many the others have depends on which nodes were quick to write to.
-    let left = cluster.admin_status()["chunks"].as_u64().unwrap() as usize;
+    let left = chunks();
     begin_to_remove(&cluster, 3);
     let status = cluster.wait_status("they have gone, and the rest is audited", |status| {
         is_settled(status) && status["unreachable_chunks"] == 0 && !has_problem(status, "the audit")
     });
     let lost = names_in(&status["lost_objects"]);
-    assert_eq!(lost.len(), 200 - left, "{status:#}");
+    assert!((200usize.saturating_sub(left)..=all - left).contains(&lost.len()), "{status:#}");
     lost.iter().for_each(|name| cluster.forget(name));
     cluster.wait_healthy();
     cluster.verify();

@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 
 use bytes::Bytes;
 use keelhaul_lab::{Cluster, wait_until};
+use keelhaul_model::level::OWN;
 use keelhaul_mux::tls::{self, Dialect};
 use keelhaul_mux::{Admitted, Budget, Code, Dialer, Error, Hello, Server, ServerStream, Service};
 use keelhaul_node::{Pem, Role};
@@ -57,7 +58,8 @@ async fn every_role_refuses_a_node_of_another_version_or_generation_and_says_why
         for other in [&later[..], &Dialect::Node(7).names().next().unwrap()] {
             let said =
                 dial(&cluster, caller, &[other, clients], name).await.unwrap_err().to_string();
-            assert!(said.contains("it speaks keelhaul-node/7, generation 0"), "{said}");
+            let speaks = format!("it speaks keelhaul-node/{OWN}, generation 0");
+            assert!(said.contains(&speaks), "{said}");
         }
     }
     let recovery = [&Dialect::Recovery.names().next().unwrap()[..], clients];

@@ -51,6 +51,9 @@ struct Place {
 pub(crate) struct MountArgs {
     #[command(flatten)]
     place: Place,
+    /// Has no effect, since a mount writes nothing
+    #[arg(long = "spool", value_name = "DIR", hide = true)]
+    _spool: Option<PathBuf>,
 }
 
 #[derive(clap::Args)]
@@ -71,7 +74,7 @@ pub(crate) struct WardenArgs {
     arguments: Vec<OsString>,
 }
 
-pub(crate) async fn mount(MountArgs { place }: MountArgs) -> anyhow::Result<()> {
+pub(crate) async fn mount(MountArgs { place, .. }: MountArgs) -> anyhow::Result<()> {
     let volume = place.volume(place.cluster.config()?, None).await?;
     let shutdown = shutdown_on_signal()?;
     let mount = place.mount(&volume, place.warden(&[])?)?;
