@@ -64,6 +64,23 @@ async fn p1_h_a_leader_whose_sync_never_ends_is_reported() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p1_h_a_member_whose_disk_hangs_gives_no_leave_to_stop_another() {
+    let mut shard = Shard::start(3, "").await;
+    shard.kill(&[0, 1, 2]);
+    let troubles = Vec::from_iter(shard.members.iter_mut().map(|it| it.invite_trouble()));
+    shard.bring_back(&[0, 1, 2]).await;
+    let (leader, catalog) = (shard.wait_until_healthy().await, shard.catalog());
+    let answers = |path| keelhaul_lab::http_get(shard.members[leader].metrics(), path).is_some();
+    eventually("it is ready", async || answers("/readyz")).await;
+    std::fs::write(&troubles[leader], "slow sync 600000").unwrap();
+    eventually("it serves, but is not ready", async || {
+        put(&catalog, "a").await.ok();
+        !answers("/readyz") && answers("/servez")
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn p1_f_a_leader_whose_reads_hang_hands_over() {
     let mut shard = Shard::start(3, "").await;
     let (ledger, cold) = (Ledger::new(&shard), noise(32));

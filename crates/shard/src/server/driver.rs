@@ -169,6 +169,8 @@ impl<E: Engine> Driver<E> {
         if old.last_unawaited > old.secured && old != status {
             self.run.status_changed.notify_waiters();
         }
+        // The shard could not count on it if another member stopped.
+        server.node.set_catching_up(status.is_slow);
         if (old.term, old.leader, old.waiting) == (status.term, status.leader, status.waiting) {
             return;
         }
