@@ -291,7 +291,10 @@ pub(super) fn destroy(kind: Kind, victims: &[Rc<Machine>]) {
                 continue;
             }
             (Kind::OldDisk, Some(old)) => old,
-            _ => disk.emptied(),
+            _ => {
+                victim.was_emptied.set(true);
+                disk.emptied()
+            }
         };
         victim.kill();
         victim.disk.replace(Some(replacement));

@@ -39,6 +39,8 @@ pub(super) struct Machine {
     pub(super) has_bad_sectors: Cell<bool>,
     /// Any disk that it has had was given damage or bad sectors.
     pub(super) was_damaged: Cell<bool>,
+    /// It was in the last failure domain to be struck, and was given an empty disk.
+    pub(super) was_emptied: Cell<bool>,
     /// How many faults keep it from being started.
     pub(super) held_down: Cell<u32>,
     /// A fault of a storm is in force on it.
@@ -72,6 +74,7 @@ impl Machine {
             old_disk: RefCell::default(),
             has_bad_sectors: Cell::new(false),
             was_damaged: Cell::new(false),
+            was_emptied: Cell::new(false),
             held_down: Cell::new(0),
             is_faulty: Cell::new(false),
             may_stop: Cell::new(false),

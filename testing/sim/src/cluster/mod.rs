@@ -25,6 +25,7 @@ mod faults;
 mod grey;
 mod ledger;
 mod load;
+mod lost_notes;
 mod machine;
 mod network;
 mod operator;

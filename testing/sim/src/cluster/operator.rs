@@ -66,7 +66,7 @@ pub(super) enum Gate {
 }
 
 pub(super) struct Operator<'a> {
-    world: &'a World,
+    pub(super) world: &'a World,
     client: RefCell<Client>,
     /// The most storage nodes that the cluster has had, which decides how its groups are coded.
     most_storage_nodes: Cell<usize>,
@@ -156,6 +156,9 @@ impl<'a> Operator<'a> {
             }
             require!(Instant::now() < deadline, check, "after {PATIENCE:?}: {status:?}");
             self.replace_lossy_disks(&status);
+            for problem in &status.problems {
+                self.give_up_lost_notes(problem, deadline - PATIENCE).await;
+            }
             sleep(POLL).await;
         }
     }
@@ -245,6 +248,7 @@ impl<'a> Operator<'a> {
         while let Err(error) = self.try_apply().await {
             let may_yet = error.kind() != ErrorKind::Invalid && Instant::now() < deadline;
             require!(may_yet, Check::Recovery, "the roster cannot be applied: {error}");
+            self.give_up_lost_notes(&error.to_string(), deadline - 2 * PATIENCE).await;
             sleep(POLL).await;
         }
     }

@@ -218,6 +218,7 @@ impl Scenario<'_> {
         let mut destruction = None;
         if kernel::chance(plan.destroy_chance) {
             self.await_repair(has_damage).await;
+            self.world.machines().iter().for_each(|it| it.was_emptied.set(false));
             let kind = kernel::pick(&Kind::DESTRUCTIVE);
             has_damage = kind == Kind::Damage;
             destruction = Some((kind, self.one_failure_domain()));

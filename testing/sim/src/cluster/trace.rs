@@ -20,6 +20,9 @@ pub(super) const MOVING: &str = "a key range is moving";
 /// What a gateway or a keeper logs when it takes a storage node for down.
 pub(super) const LINK_DOWN: &str = "storage link is down";
 
+/// Counted when a member says that only an operator's word can end its wait.
+pub(super) const AWAITS_WORD: &str = "a shard waited for an operator's word";
+
 /// Log messages that show a history to have reached something rare, and so are counted.
 pub(crate) const MILESTONES: [&str; 13] = [
     "another keeper has taken part",
@@ -50,6 +53,11 @@ impl Subscriber for Trace {
         let level = *event.metadata().level();
         let is_printed = self.0.is_some_and(|least| level <= least);
         event.record(&mut |field: &Field, value: &dyn fmt::Debug| {
+            if (&*message, field.name()) == ("not ready", "reason")
+                && format!("{value:?}").contains("cannot show that their disks are not old copies")
+            {
+                count(AWAITS_WORD);
+            }
             let _ = match field.name() {
                 "message" => write!(message, "{value:?}"),
                 name if is_printed => write!(fields, " {name}={value:?}"),

@@ -7,19 +7,13 @@ use std::time::Duration;
 
 use keelhaul_catalog::transport::recovery::Visit;
 use keelhaul_catalog::transport::remote::protocol;
-use keelhaul_catalog::transport::{AttemptContext, Proof, Remote, ShardSet};
 use keelhaul_keeper::status::Report;
-use keelhaul_model::ShardId;
-use keelhaul_model::cluster::Shard;
-use keelhaul_model::note::Order;
 use keelhaul_mux::tls::Dialect;
 use keelhaul_mux::{Budget, Dialer};
 use keelhaul_node::{Pem, Role};
-use tokio::time::Instant;
 
 use super::Rollbacks;
-use crate::cluster::operator::POLL;
-use crate::cluster::verdict::count;
+use crate::cluster::lost_notes::awaited_notes;
 
 /// What has happened in the present rollback.
 #[derive(Clone, Default)]
@@ -51,7 +45,7 @@ impl Rollbacks<'_> {
             let unmet = Vec::from_iter(unmet.chain(&newcomer).copied());
             let without_notes = BTreeSet::from_iter(emptied.iter().chain(&unmet).copied());
             if !emptied.is_empty() && !unmet.is_empty() && awaited == without_notes {
-                self.open_without(shard, &emptied).await;
+                self.operator.open_without(shard, &emptied).await;
             } else if new_shard.as_ref().is_some_and(|it| it.0 == shard)
                 && awaited.iter().all(|it| gone_back.contains(it))
             {
@@ -59,7 +53,7 @@ impl Rollbacks<'_> {
                 for node in awaited {
                     without.extend(self.lacks_note(node, shard).await.then_some(node));
                 }
-                self.open_without(shard, &without).await;
+                self.operator.open_without(shard, &without).await;
             }
         }
     }
@@ -80,25 +74,4 @@ impl Rollbacks<'_> {
                 .any(|it| it.shard == shard && it.members.values().any(|it| members.contains(it)))
         })
     }
-
-    /// What `keelhaul catalog open` sends. If that fails, the status will ask again.
-    async fn open_without(&self, shard: u32, nodes: &[&str]) {
-        tracing::info!("OPEN shard {shard} without {nodes:?}");
-        count("rollback: a shard was opened without an emptied node");
-        let keeper = self.world.keeper_node();
-        let tls = Pem::load(&keeper).and_then(|it| it.client_tls(Dialect::Node(keeper.generation)));
-        let endpoints = self.world.roster.borrow().shards[shard as usize].clone();
-        let shard = Shard { id: ShardId(shard), endpoints, ..Shard::default() };
-        let shard = Remote::new(Vec::new(), &tls.expect("a keeper's credentials")).shard(&shard);
-        let without = nodes.iter().map(|name| (*name).to_owned()).collect();
-        let attempt = AttemptContext::own(Instant::now() + POLL, Proof::None);
-        shard.order(Order { without, ..Order::default() }, attempt).await.ok();
-    }
-}
-
-/// The shard that a problem says is waiting for notes, and from which nodes.
-fn awaited_notes(problem: &str) -> Option<(u32, BTreeSet<&str>)> {
-    let problem = problem.strip_prefix("shard ")?.split_once(". ")?.0;
-    let (shard, names) = problem.split_once(" waits for the notes of storage nodes ")?;
-    Some((shard.parse().ok()?, names.split(", ").collect()))
 }
