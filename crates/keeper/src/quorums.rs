@@ -109,6 +109,21 @@ pub(crate) fn seated(map: &ClusterMap) -> HashSet<NodeId> {
     listed.chain(map.keeper.former_members.iter().map(|it| it.node)).collect()
 }
 
+/// In place of a node's audited incarnation: the last pass did without that node.
+pub(crate) const ABSENT: u64 = 0;
+
+/// The dead nodes that have left all their groups, but still occupy a seat of one.
+pub(crate) fn departed(map: &ClusterMap) -> HashSet<NodeId> {
+    let former = HashSet::<_>::from_iter(map.keeper.former_members.iter().map(|it| it.node));
+    let dead = map.storage_nodes.iter().filter(|it| it.down && former.contains(&it.id));
+    let mut dead = HashSet::from_iter(dead.map(|it| it.id));
+    if !dead.is_empty() {
+        let listed = map.groups.iter().flat_map(|it| it.members.iter().chain(&it.leavers));
+        listed.for_each(|node| _ = dead.remove(node));
+    }
+    dead
+}
+
 /// Records that no chunk depends on an earlier process of `node`.
 pub(crate) fn record(map: &mut ClusterMap, node: NodeId, incarnation: u64) {
     map.keeper.quorum_incarnations.insert(node.0, incarnation);

@@ -93,6 +93,7 @@ impl Survey {
         if Self::removed_since_audit(map).any(counts) {
             events.push("a storage node was removed".to_owned());
         }
+        events.extend(self.holding_up_a_start(map).map(|it| format!("{} is dead", it.name)));
         if map.keeper.unreachable_chunks > 0 && self.statuses.values().all(Result::is_ok) {
             events.push("the storage nodes that were down are back".to_owned());
         }
@@ -115,6 +116,29 @@ impl Survey {
             events.push("the catalog was restored".to_owned());
         }
         events
+    }
+
+    /// The [departed](quorums::departed) nodes that are silent.
+    pub(crate) fn departed(&self, map: &ClusterMap) -> HashSet<NodeId> {
+        let mut departed = quorums::departed(map);
+        departed.retain(|node| self.status(*node).is_none());
+        departed
+    }
+
+    /// The departed nodes that shared a group with one that has started, and so may have the last copy of
+    /// a chunk. That group cannot be counted until a pass has found every chunk without them.
+    fn holding_up_a_start<'a>(&self, map: &'a ClusterMap) -> impl Iterator<Item = &'a StorageNode> {
+        let mut departed = self.departed(map);
+        departed.retain(|it| map.keeper.audited_incarnations.get(&it.0) != Some(&quorums::ABSENT));
+        let steady = LazyCell::new(|| self.steady(map));
+        let has_started = |node| self.status(node).is_some() && !steady.contains(&node);
+        let former = map.keeper.former_members.iter().filter(|former| {
+            departed.contains(&former.node)
+                && !quorums::is_intact(map, former.group, &steady)
+                && quorums::occupants(map, former.group).iter().any(|it| has_started(it.node))
+        });
+        let nodes = HashSet::<_>::from_iter(former.map(|it| it.node));
+        map.storage_nodes.iter().filter(move |it| nodes.contains(&it.id))
     }
 
     pub(crate) fn started_since_audit<'a>(
@@ -170,6 +194,16 @@ impl Survey {
         });
         for (node, incarnation) in Vec::from_iter(new) {
             quorums::record(map, node, incarnation);
+        }
+        // One that was given up, and was only cut off, counts for as much as before.
+        let state = &mut map.keeper;
+        for (node, audited) in &mut state.audited_incarnations {
+            if *audited == quorums::ABSENT
+                && let Some(NodeStatus { incarnation, .. }) = self.status(NodeId(*node))
+                && state.quorum_incarnations.get(node) == Some(incarnation)
+            {
+                *audited = *incarnation;
+            }
         }
         quorums::release_dead(map);
     }

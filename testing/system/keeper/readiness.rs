@@ -93,6 +93,20 @@ fn p1_h_a_rolling_restart_ends_beside_a_dead_disk_once_that_has_been_rebuilt() {
 }
 
 #[test]
+fn p1_h_a_node_that_restarts_beside_a_dead_one_is_ready_once_that_has_been_rebuilt() {
+    let cluster = Harness::start(Cluster::builder().storage(4).set("keeper.dead_after=10s"));
+    cluster.fill("before", 20);
+    cluster.wait_healthy();
+    cluster.kill("storage-3");
+    cluster.restart("storage-0");
+    cluster.wait_status("a domain may stop", |status| {
+        status["may_stop_a_domain"] == true && status["rebuilt_nodes"][0] == "storage-3"
+    });
+    wait_until("it is ready", || is_ready(&cluster, "storage-0"));
+    cluster.verify();
+}
+
+#[test]
 fn p1_h_no_node_that_starts_is_ready_while_one_of_its_groups_has_a_disk_to_read_again() {
     let cluster = Harness::start(Cluster::builder().storage(3).set("storage.scrub_rate=1kB/s"));
     cluster.fill("too much for that rate", 20);

@@ -114,8 +114,10 @@ fn is_due(survey: &Survey, map: &ClusterMap) -> bool {
 /// The groups with a former member or a node that has started, if their nodes show every chunk: because
 /// the group is intact, or a pass has found each on these very processes. `None` if nothing could be recorded just now.
 fn doubtful_groups(survey: &Survey, map: &ClusterMap) -> Option<BTreeSet<GroupId>> {
+    let departed = survey.departed(map);
     let is_audited = |node: NodeId| {
         let now = survey.status(node).map(|status| status.incarnation);
+        let now = now.or(departed.contains(&node).then_some(quorums::ABSENT));
         // One that is off the map and off the record was removed before the last pass.
         now == map.keeper.audited_incarnations.get(&node.0).copied()
     };
@@ -306,6 +308,25 @@ mod tests {
         survey.statuses.values_mut().flatten().for_each(|status| status.digests = vec![later]);
         survey.update_quorums(&mut old);
         assert!(needs_pass(&old));
+    }
+
+    #[test]
+    fn p1_h_a_start_beside_a_dead_former_member_is_counted_only_after_a_pass_without_that_one() {
+        let mut survey = after_a_restart();
+        survey.statuses.remove(&NodeId(4));
+        let mut map = ClusterMap::clone(&survey.map);
+        map.groups[0].leavers.clear();
+        map.storage_nodes.iter_mut().for_each(|it| it.down = it.id == NodeId(4));
+        map.keeper.former_members =
+            vec![FormerMember { node: NodeId(4), seat: 2, ..Default::default() }];
+        // This pass may have found a chunk only on the node that has died since.
+        map.keeper.audited_incarnations.insert(1, 8);
+        assert_eq!(doubtful_groups(&survey, &map), Some([].into()));
+        assert_eq!(survey.unaudited_events(&map).len(), 1);
+
+        map.keeper.audited_incarnations.insert(4, quorums::ABSENT);
+        assert_eq!(doubtful_groups(&survey, &map), Some([GroupId(0)].into()));
+        assert!(survey.unaudited_events(&map).is_empty());
     }
 
     #[test]

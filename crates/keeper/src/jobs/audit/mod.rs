@@ -28,6 +28,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use keelhaul_catalog::transport::Sieve;
+use keelhaul_model::NodeId;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
 use prost::Message;
 use tokio::time::{Instant, sleep};
@@ -39,7 +40,7 @@ use super::watch::Observations;
 use super::{Job, pause_point};
 use crate::survey::Survey;
 use crate::timers::{RETRY_AFTER, ROUND};
-use crate::{Error, Keeper, roster};
+use crate::{Error, Keeper, quorums, roster};
 
 /// The rest between passes, unless an event cuts it short. Longer finds a loss later. While chunks are
 /// lost every pass is urgent, so the rest is also no shorter than the pass, which halves the load on
@@ -77,7 +78,7 @@ impl Job for Audit {
         // Any other pass has not fenced the writes of earlier processes, so it vouches for none.
         let incarnations =
             if events.is_empty() { BTreeMap::new() } else { incarnations(&map, &seen.survey) };
-        let started = Instant::now();
+        let (started, departed) = (Instant::now(), seen.survey.departed(&map));
         let sieve = follows_event.then(|| scope::untouched(&seen.survey, &map));
         let sieve = sieve.filter(Sieve::holds_any);
         let fullest = seen.survey.fullest().into_iter();
@@ -104,7 +105,10 @@ impl Job for Audit {
                     .iter()
                     .for_each(|node| _ = next.keeper.audited_incarnations.remove(&node.0));
                 suspect_restarted_nodes(next, &incarnations);
-                next.keeper.audited_incarnations.extend(&incarnations);
+                // The pass may have found chunks on one that has come back meanwhile.
+                let back = &departed - &quorums::departed(next);
+                let vouched = incarnations.iter().filter(|it| !back.contains(&NodeId(*it.0)));
+                next.keeper.audited_incarnations.extend(vouched);
             }
             next.keeper.audit_place = None;
             // The rest takes a pass that began under `map`.
@@ -183,10 +187,12 @@ impl Audit {
 }
 
 /// Which process each storage node is. A silent one is taken to be the same as at the last audit,
-/// and if it is not, that shows when it answers again.
+/// and if it is not, that shows when it answers again. The pass does without one that has departed.
 fn incarnations(map: &ClusterMap, survey: &Survey) -> BTreeMap<u32, u64> {
+    let departed = survey.departed(map);
     let incarnation = |node: &StorageNode| {
         let now = survey.status(node.id).map(|status| status.incarnation);
+        let now = now.or(departed.contains(&node.id).then_some(quorums::ABSENT));
         (node.id.0, now.or(map.keeper.audited_incarnations.get(&node.id.0).copied()).unwrap_or(0))
     };
     map.storage_nodes.iter().map(incarnation).collect()
