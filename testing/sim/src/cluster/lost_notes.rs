@@ -1,4 +1,4 @@
-//! What the operator does about a shard that waits for notes which went with their disks.
+//! What the operator does about a shard whose notes can never prove that it lacks nothing.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,6 +11,7 @@ use keelhaul_mux::tls::Dialect;
 use keelhaul_node::Pem;
 use tokio::time::Instant;
 
+use super::disk::Disk;
 use super::operator::{Operator, POLL};
 use super::trace::AWAITS_WORD;
 use super::verdict::{count, has_counted};
@@ -33,6 +34,19 @@ impl Operator<'_> {
             && (shard as usize) < self.world.roster.borrow().shards.len()
         {
             self.open_without(shard, &Vec::from_iter(awaited)).await;
+        }
+    }
+
+    /// A lone witness that restarts between a leap and the first opening has no other to speak for its disk.
+    /// No disk is replaced in so small a cluster, so the operator vouches for them.
+    pub(super) fn vouch_for_a_lone_witness(&self, waiting_since: Instant) {
+        let is_lone = self.most_storage_nodes.get() == 1;
+        if is_lone && waiting_since.elapsed() >= OWN_TIME && has_counted(AWAITS_WORD) {
+            for machine in self.world.machines().iter() {
+                if let Some(Disk::Catalog(disk)) = &*machine.disk.borrow() {
+                    disk.leave_override();
+                }
+            }
         }
     }
 

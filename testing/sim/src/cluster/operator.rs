@@ -69,7 +69,7 @@ pub(super) struct Operator<'a> {
     pub(super) world: &'a World,
     client: RefCell<Client>,
     /// The most storage nodes that the cluster has had, which decides how its groups are coded.
-    most_storage_nodes: Cell<usize>,
+    pub(super) most_storage_nodes: Cell<usize>,
     /// More disks have been destroyed than the cluster can bear.
     pub(super) expects_losses: Cell<bool>,
 }
@@ -156,6 +156,7 @@ impl<'a> Operator<'a> {
             }
             require!(Instant::now() < deadline, check, "after {PATIENCE:?}: {status:?}");
             self.replace_lossy_disks(&status);
+            self.vouch_for_a_lone_witness(deadline - PATIENCE);
             for problem in &status.problems {
                 self.give_up_lost_notes(problem, deadline - PATIENCE).await;
             }
@@ -248,6 +249,7 @@ impl<'a> Operator<'a> {
         while let Err(error) = self.try_apply().await {
             let may_yet = error.kind() != ErrorKind::Invalid && Instant::now() < deadline;
             require!(may_yet, Check::Recovery, "the roster cannot be applied: {error}");
+            self.vouch_for_a_lone_witness(deadline - 2 * PATIENCE);
             self.give_up_lost_notes(&error.to_string(), deadline - 2 * PATIENCE).await;
             sleep(POLL).await;
         }
