@@ -133,6 +133,7 @@
 
 ### Sharing connections and memory
 
+- [Time counts against a peer only in its own turn, and a gateway holds only a few seconds](a-peers-time.md). Each wait of our own had needed its own excuse.
 - [A window bounds a gateway's small work while cores are short](a-window-for-small-work.md). The floor of a rate can be more than the cores do, and a refusal costs them too.
 - [A request is charged for all the memory that it holds](charging-requests.md). Real memory had been several times the budget.
 - [A tenant's clients take turns in every fair queue](clients-take-turns.md). A farm is one tenant, so fairness among tenants did not protect it from itself.
@@ -323,6 +324,8 @@
 - [The access log hid requests, and showed no gap](bugs/access-log-hid-requests.md).
 - [Transfers outlasted their URL, and strangers displaced signed clients](bugs/access-outlasts-a-url.md).
 - [Revoking an altered copy of a token undid its revocation](bugs/altered-token-undoes-its-revocation.md).
+- [A gateway with a full link failed uploads, and blamed storage](bugs/busy-gateway-fails-uploads.md).
+- [A gateway that was short of CPU stored copies](bugs/busy-gateway-stores-copies.md).
 - [Several changes of settings together were logged as a read](bugs/change-of-settings-logged-as-a-read.md).
 - [A change of a bucket's settings stayed half made, or undid a later one](bugs/change-of-settings-was-left-half-made.md).
 - [Resting uploads were given up under a short `abandon_after`](bugs/checkpoints-outlast-a-short-abandon-after.md).
@@ -379,6 +382,7 @@
 - [An island that had the root served reads, and changed buckets](bugs/island-with-the-root-serves-reads.md).
 - [The keyed removal of a locked version ended as unknown, for ever](bugs/keyed-removal-of-a-locked-version-is-unknown.md).
 - [A resting upload died in a long outage of the root shard](bugs/lapsed-lease-kills-resting-uploads.md).
+- [A large download's head waited behind all other bulk](bugs/large-downloads-head-waits.md).
 - [A large flush was read once for each follower](bugs/large-flush-is-read-once-for-each-follower.md).
 - [A large roster was refused midway](bugs/large-roster-is-refused-midway.md).
 - [The delayed first attempt of an S3 delete erased a newer put](bugs/late-s3-delete-erases-a-newer-put.md).
@@ -387,6 +391,7 @@
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
 - [Watches of a dead shard stopped reads of sound ones](bugs/lists-of-a-dead-shard-stop-reads-of-settings.md).
 - [A name of 1,024 bytes stopped `undo` and `rm -r`](bugs/longest-name-cannot-be-undone.md).
+- [A front stopped serving once a few hundred access keys were in use](bugs/many-keys-stop-a-front.md).
 - [Metadata as real clients sign, encode and read it was refused](bugs/metadata-outside-ascii-is-refused.md).
 - [A URL said NoSuchBucket after a put in that bucket had succeeded](bugs/missing-bucket-is-remembered.md).
 - [A delete with an empty or misspelt version id removed the current object](bugs/misspelt-version-id-deletes-the-object.md).
@@ -399,6 +404,7 @@
 - [A download lost its version at a gateway that lacked its shard](bugs/only-gateway-cannot-renew-a-version.md).
 - [A PUT that a later one overtook got 200, and was never stored](bugs/overtaken-put-is-confirmed.md).
 - [Overtaken uploads froze a gateway for all tenants](bugs/overtaken-uploads-freeze-a-gateway.md).
+- [A gateway that was paused took its storage nodes for down](bugs/paused-gateway-blames-storage.md).
 - [A reader that paused near the end of a download lost the end](bugs/paused-reader-loses-the-end.md).
 - [A body that failed its digest was saved](bugs/payload-hash-not-checked.md).
 - [A token for one prefix read other names from a place](bugs/place-shows-names.md).
@@ -410,6 +416,7 @@
 - [A queue of status calls took over a minute](bugs/queued-status-calls-take-minutes.md).
 - [At a quota, the retry of a saved write by AWS's SDK for C++ got 403](bugs/quota-refuses-the-marks-of-the-sdk-for-cpp.md).
 - [AWS's SDKs for Java, JavaScript and Go were answered wrongly](bugs/real-s3-clients-misread-the-front.md).
+- [After a reconnect storm, small operations waited for 15 s](bugs/reconnect-storm-holds-small-operations.md).
 - [A ticket's redirect failed pyarrow's puts, and its old release's deletes](bugs/redirect-fails-puts-of-the-sdk-for-cpp.md).
 - [An S3 request that was refused had taken effect](bugs/refused-request-takes-effect.md).
 - [Refused S3 requests were logged as `ok`](bugs/refused-s3-request-is-logged-as-ok.md).
@@ -459,6 +466,7 @@
 - [A resumed upload was confirmed though its bytes were known to be lost](bugs/upload-is-confirmed-with-lost-bytes.md).
 - [Uploads that ended during a pause of the catalog deadlocked their gateway](bugs/uploads-deadlock-on-working-memory.md).
 - [A URL for a put could lock its object for 100 years](bugs/url-for-a-put-locks-its-object.md).
+- [By default, a presigned URL could mix two masters](bugs/url-mixes-two-masters.md).
 - [A revoked URL streamed on at a front that could not read its bucket's settings](bugs/url-streams-on-while-it-cannot-be-checked.md).
 - [Valid forms were refused, and one that stalled was cut off](bugs/valid-or-stalled-form-is-refused.md).
 - [A list of versions had all its markers first](bugs/versions-are-listed-out-of-order.md).
@@ -515,6 +523,7 @@
 - [A member that was restored with its memory voted with an old log](bugs/member-restored-with-its-memory-votes.md).
 - [A member that half answered kept a sound majority from serving](bugs/member-that-half-answers-bars-a-leap.md).
 - [Two sound members of three elected nobody](bugs/member-that-is-catching-up-withholds-its-vote.md).
+- [A catalog member whose disk hung stayed ready](bugs/member-whose-disk-hangs-stays-ready.md).
 - [A catalog member's cache was outside its budget](bugs/members-cache-is-outside-its-budget.md).
 - [A catalog member's program and indexes were outside its budget](bugs/members-program-is-outside-its-budget.md).
 - [A mirror's place holds up public reads while nothing can be confirmed](bugs/mirrors-place-holds-up-public-reads.md).
@@ -563,8 +572,10 @@
 - [A member whose files were removed stayed healthy](bugs/removed-log-file-stays-healthy.md).
 - [The repeat of a saved write failed once its bucket was deleted](bugs/replay-after-bucket-delete-fails.md).
 - [A restore or a recovery forgot keys, so that repeats were applied again](bugs/restore-forgets-keys.md).
+- [After two restores, overwritten objects had neither version](bugs/restore-gives-a-group-another-scheme.md).
 - [A restore did nothing after an interrupted one, and succeeded](bugs/restore-is-taken-for-an-interrupted-one.md).
 - [A restore left lost objects that nobody could delete](bugs/restore-leaves-records-with-no-bucket.md).
+- [A restore left old versions that nothing would free](bugs/restore-leaves-versions-that-nothing-frees.md).
 - [A restore could go on setting one guard for ever](bugs/restore-never-ends-if-answers-are-lost.md).
 - [A restore replaced whole shards unasked, and saved nothing of them](bugs/restore-saves-nothing-without-a-root.md).
 - [A restore kept a large object whose chunks were gone, and dropped its later version](bugs/restore-takes-a-manifest-for-its-object.md).
@@ -582,6 +593,7 @@
 - [Sets passed a quota without bound](bugs/set-passed-a-quota.md).
 - [The Rust library reported a change of settings as failed, and it was in force](bugs/settings-change-reported-as-failed-takes-effect.md).
 - [A shard that every other disk had forgotten went on confirming puts](bugs/shard-forgotten-by-every-disk.md). A shard that gets a range records the root's mark, and storage nodes hold the root to it.
+- [The simulated operator left a shard waiting for a disk that was gone](bugs/simulated-operator-ignores-lost-notes.md).
 - [A gateway gave up writes that were only slow, and their repeats fared worse](bugs/slow-commit-is-given-up-and-sent-again.md).
 - [A short stall of a member's disk stopped its scrub for a long time](bugs/stall-stops-a-members-scrub.md).
 - [Storage nodes vouched for an era that had ended, if the root went back twice](bugs/storage-vouches-for-an-era-that-has-ended.md).
@@ -698,6 +710,7 @@
 - [A job's `mv`, `rm` or `touch` destroyed an upload that it had never seen](bugs/job-destroys-an-upload-it-never-saw.md).
 - [`run` stopped halfway through its saves](bugs/job-is-half-saved.md).
 - [`run` saved a job after it had failed one of its calls](bugs/job-is-saved-after-a-failed-call.md).
+- [Three more ways in which `run` saved the wrong thing](bugs/job-is-saved-after-a-refusal-or-a-blind-move.md).
 - [`run` saved a killed writer's file, or threw a good job away](bugs/job-saves-a-killed-writers-file.md).
 - [One job's files were saved by another](bugs/job-saves-another-jobs-files.md).
 - [Two writes with no key were hedged as reads](bugs/keyless-writes-are-hedged-as-reads.md).
@@ -809,6 +822,7 @@
 - [A transfer timed out for time that was not its own](bugs/transfer-is-blamed-for-time-that-was-not-its-own.md).
 - [A `cp -r` with a key can take effect after its resend has found no source](bugs/tree-copy-commits-after-its-resend-found-no-source.md).
 - [Two moves at once replaced each other's file on a drive that ignores case](bugs/two-moves-replace-each-others-file.md).
+- [Two processes that opened one saved file together could spoil their job](bugs/two-openers-get-two-drafts.md).
 - [What a person typed was misread, or was accepted and failed later](bugs/typed-values-are-misread.md).
 - [An undo destroyed the version that it replaced](bugs/undo-destroys-what-is-not-kept.md).
 - [An undo replaced a write that was made while it ran](bugs/undo-replaces-a-newer-write.md).
@@ -904,6 +918,8 @@
 - [A disk that had long gone unread counted as sound at once](bugs/shelved-disk-counts-as-sound.md).
 - [A short drain mixed the classes for good](bugs/short-drain-mixes-the-classes.md).
 - [A `.small` file that was cut short still counted as good copies](bugs/short-segment-passes-the-audit.md).
+- [The keeper repaired chunks whose seals were on their way](bugs/sound-chunks-are-repaired.md).
+- [A storage node that restarted beside a dead one was never ready](bugs/start-beside-a-dead-node-is-never-audited.md).
 - [`apply` did not wait for a new node, and a keeper that was cut off answered every status](bugs/status-and-apply-go-by-too-little.md).
 - [Successions were lost with their disks, and pushed out by a drain](bugs/successions-are-not-repaired.md).
 - [Two sick disks in one group kept its move from ever ending](bugs/two-sick-disks-hold-up-a-move.md).
@@ -972,6 +988,7 @@
 - [The whole farm, with and without pacing](runs/the-paced-farm.md). On noisy machines the pacer saves small operations, and starves the downloads of the worst gateways.
 - [Four trials of the pacer's reserve on sixteen machines](runs/the-reserve-on-sixteen-machines.md). On a network of tunnels, delay varies as much as its mean at every load.
 - [The third fixes of 195dfb0a: what they cost, and what is not yet shown](runs/third-fixes-of-195dfb0a.md).
+- [Traps for the mutants of the archive and of rollbacks](runs/traps-for-unnoticed-mutants.md).
 - [Two mutants that the simulator had stopped noticing](runs/two-surviving-mutants.md).
 - [Where the whole farm's time goes](runs/where-the-farms-time-goes.md). The table from which the next work on speed starts.
 
