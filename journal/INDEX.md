@@ -932,6 +932,7 @@
 - [The test of a crowd failed when reads were slow](bugs/crowd-test-fails-on-slow-reads.md).
 - [`make test` can fail in a fresh clone](bugs/make-test-fails-in-a-fresh-clone.md).
 - [The test of a parked upload's memory failed in one run of six](bugs/parked-upload-test-fails-now-and-then.md).
+- [A removal stopped a node that a test was still waiting for](bugs/removal-stops-a-node-that-a-test-waits-for.md).
 - [The simulator waited for health beside a disk that it had damaged twice](bugs/simulated-operator-keeps-a-disk-that-was-damaged-twice.md).
 - [The simulated operator left a new shard waiting for notes that were gone](bugs/simulated-operator-leaves-a-new-shard-waiting.md).
 - [The simulator took a shard that was added again for the one that had been removed](bugs/simulator-confuses-two-creations-of-a-shard.md).

@@ -219,7 +219,8 @@ fn p1_c_a_node_that_dies_in_mid_drain_with_the_last_copies_is_not_removed() {
         cluster.keeper_metric("audits_total") > audits + 1.0
     });
 
-    cluster.start_node("storage-1");
+    // The removal may stop it again before it has caught up.
+    cluster.try_start_node("storage-1");
     wait_removed(&cluster, removal);
 }
 
