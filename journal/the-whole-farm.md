@@ -42,4 +42,12 @@ It is worth its cost only once the pacer sees the queue between sixteen machines
 `python3 -m bench.machines farm` has the schedule. Its rehearsal had 14 loopback addresses for machines, 8 connections, and a kill and restart of two machines, and the checker passed.
 [The run itself](runs/the-paced-farm.md) missed its targets. Each run writes about 2 TB, so each needs new data folders. Allow ten minutes more for the read-back, in which every client machine reads all the masters.
 
+## What makes a round trip seven times as long beside bulk?
+
+Beside bulk, a plain round trip between the farm's machines [takes 17 ms](runs/where-the-farms-time-goes.md), where it took 2.5. It may be that the tunnels' threads wait for a core behind ours,
+that the tunnels have queues of their own, or only that the program which timed it waited. Each has another remedy. One machine cannot say, since its tunnels are not these.
+
+An eighth of the farm will do: 33 machines, each with the load that it has at full size. It times round trips between kernels as well, counts each program's waits for a core, and changes our threads' priority in mid-run.
+The same cluster then compares trial builds, each by itself, so that only the best is run at full size.
+
 **Topic:** Testing and measuring. The farm at its full speed, and through faults.

@@ -13,6 +13,7 @@ from .layout import UPLOADS, Layout
 from .machine import wait_until, watch
 from .play import play
 from .summary import each_machine, each_second, summarise
+from .table import table
 
 
 def prepare(options: argparse.Namespace) -> None:
@@ -73,6 +74,9 @@ def arguments() -> argparse.ArgumentParser:
     last = commands.add_parser("summary", help="print a table")
     last.add_argument("outs", nargs="+", type=Path, help="the --out of every machine")
     last.add_argument("--each", choices=["second", "machine"], help="print CSV, in more detail")
+    where = commands.add_parser("table", help="print where one build's time went in `farm`")
+    where.add_argument("outs", nargs="+", type=Path, help="the --out of every machine")
+    where.add_argument("--build", required=True)
     return parser
 
 
@@ -86,6 +90,8 @@ def main() -> None:
     if options.command == "summary":
         report = {None: summarise, "second": each_second, "machine": each_machine}[options.each]
         return report(options.outs)
+    if options.command == "table":
+        return table([it / f"{options.build}-steady" for it in options.outs])
     layout = Layout(**json.loads((options.folder / "layout.json").read_text()))
     if options.me not in layout.hosts:
         parser.error(f"{options.me} is not among the hosts of {options.folder}")

@@ -1,11 +1,13 @@
 """The whole farm on one build: beside its control, or recorded for the checker through faults."""
 
+import multiprocessing
 import time
 from argparse import Namespace
 from pathlib import Path
 
 from .layout import Layout
 from .machine import bench, part, serving, wait_until
+from .sample import sample
 
 WORKLOAD = Path(__file__).parent.parent / "workloads/farm-cluster.toml"
 START = 15
@@ -42,6 +44,11 @@ def play_farm(layout: Layout, options: Namespace) -> None:
     out = options.out / f"{options.build}-{'faults' if options.histories else 'steady'}"
     wait_until(options.start)
     with serving(layout, options, options.build, out) as build:
+        # In a thread it would delay the plain round trips.
+        arguments = layout, options.me, out / "samples.jsonl"
+        multiprocessing.get_context("spawn").Process(
+            None, sample, args=arguments, daemon=True
+        ).start()
         if options.me in layout.machines("client"):
             run_client(layout, options, build, out)
         wait_until(options.start + options.lasts)

@@ -20,22 +20,28 @@ def wait_until(moment: float) -> None:
     time.sleep(max(0, moment - time.time()))
 
 
-def gateway_bytes(host: str) -> float | None:
-    """What its gateway has uploaded and downloaded since it started, if it answers."""
-    url = f"http://{host}:{PORTS['gateway'] + 1}/metrics"
+def metrics(host: str, port: int) -> dict[str, float]:
+    """Those of the node on that port that are not zero, or none if it does not answer."""
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     try:
-        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(
-            url, None, 1
-        ) as page:
+        with opener.open(f"http://{host}:{port + 1}/metrics", None, 2) as page:
             text = page.read().decode()
     except OSError:
-        return None
-    return sum(map(float, re.findall(r"^keelhaul_\w+loaded_bytes_total (\S+)", text, re.MULTILINE)))
+        return {}
+    pairs = re.findall(r"^keelhaul_((?!bucket_).*) (\S+)$", text, re.MULTILINE)
+    return {name: float(value) for name, value in pairs if float(value)}
+
+
+def gateway_bytes(host: str) -> float | None:
+    """What its gateway has uploaded and downloaded since it started, if it answers."""
+    found = metrics(host, PORTS["gateway"])
+    return sum(found.get(f"{it}loaded_bytes_total", 0) for it in ("up", "down")) if found else None
 
 
 def watch(layout: Layout, options: Namespace) -> None:
     """Writes a line each second: the machine's counters, a plain sync, and plain round trips."""
     plain.in_background(plain.echo, options.me)
+    plain.in_background(plain.hang_up, options.me)
     with open(options.out / "machine.jsonl", "a", buffering=1) as out:
         while True:
             at, trips = time.time(), []

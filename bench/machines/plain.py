@@ -4,6 +4,7 @@ import contextlib
 import os
 import random
 import socket
+import sys
 import threading
 import time
 from collections.abc import Callable
@@ -15,6 +16,8 @@ PORT = 7500
 PIECE = 1 << 18
 DOWN = 10
 """Pieces in one download."""
+TCPI_RTT = 68
+"""The place of the round trip in Linux's `tcp_info`."""
 
 
 def in_background(work: Callable[..., None], *arguments: object) -> None:
@@ -100,6 +103,22 @@ def round_trip(host: str) -> float:
         with contextlib.suppress(TimeoutError):
             udp.recv(64)
         return time.monotonic() - began
+
+
+def hang_up(host: str) -> None:
+    with socket.create_server((host, PORT + 1)) as listener:
+        while True:
+            listener.accept()[0].close()
+
+
+def kernel_round_trip(host: str) -> float:
+    """Of a TCP handshake, by the kernel's own measure, so that no program's wait is part of it."""
+    try:
+        with socket.create_connection((host, PORT + 1), 1) as tcp:
+            info = tcp.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCPI_RTT + 4)
+    except OSError:
+        return 1
+    return int.from_bytes(info[TCPI_RTT:], sys.byteorder) / 1e6
 
 
 def sync(folder: Path) -> float:
