@@ -88,7 +88,8 @@ fn a_lost_record_is_caught() {
     assert_eq!(report["violation"][0], "NoLoss", "{lost} saved objects are gone");
 }
 
-/// Each of `events` must happen in some history.
+/// Each of `events` must happen in some history. They are drawn, and every change to the servers shifts the draws,
+/// so as many further histories are run if one is missing.
 fn require_focus(flag: &str, seeds: Range<u64>, events: &[&str]) {
     build_checker();
     let run = |seed: u64| {
@@ -97,14 +98,19 @@ fn require_focus(flag: &str, seeds: Range<u64>, events: &[&str]) {
         report(&command.output().expect("the simulator"))
     };
     let mut counts = BTreeMap::from_iter(events.iter().map(|it| (*it, 0)));
-    for_each_seed(seeds, 2, run, |seed, report| {
-        let (violation, replay) = (&report["violation"], format!("SEED={seed} SIM={flag}"));
-        assert!(violation.is_null(), "{violation}\nreplay it with: make sim SEEDS=1 {replay}");
-        for (event, count) in &mut counts {
-            *count += report["counts"][event].as_u64().unwrap_or(0);
+    for seeds in [seeds.clone(), seeds.end..2 * seeds.end - seeds.start] {
+        for_each_seed(seeds, 2, run, |seed, report| {
+            let (violation, replay) = (&report["violation"], format!("SEED={seed} SIM={flag}"));
+            assert!(violation.is_null(), "{violation}\nreplay it with: make sim SEEDS=1 {replay}");
+            for (event, count) in &mut counts {
+                *count += report["counts"][event].as_u64().unwrap_or(0);
+            }
+        });
+        if counts.values().all(|count| *count > 0) {
+            return;
         }
-    });
-    assert!(counts.values().all(|count| *count > 0), "{counts:?}");
+    }
+    panic!("{counts:?}");
 }
 
 #[test]
