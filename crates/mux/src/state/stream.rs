@@ -295,7 +295,9 @@ impl StreamState<'_> {
             // It may now be parked for long, and does not keep the room that it needed when it was fast.
             self.wire.shrink(self.id);
         }
-        if taken >= credit && self.wire.expect(self.id, promised.saturating_add(1)) {
+        // If the credit is for blocks that are still being fetched, the WANT travels with the first of them.
+        let can_wait = credit > 0 && queued == 0 && promised > 0;
+        if taken >= credit && !can_wait && self.wire.expect(self.id, promised.saturating_add(1)) {
             self.wakers.wake_driver();
         }
         self.entry.low_water = backlog / 2;

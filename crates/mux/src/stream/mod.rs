@@ -122,7 +122,8 @@ impl Stream {
 
     /// Waits until more blocks could leave soon, and says how many: the lesser of the peer's
     /// credit and this stream's part of the socket, less `promised` blocks that the caller is
-    /// already fetching. If credit is what is missing, the peer is asked for it.
+    /// already fetching. If credit is what is missing, the peer is asked for it, but not before
+    /// the first of those is queued, if that has credit.
     ///
     /// Returns zero only when queued blocks lack credit, as they do after a take-back or when they
     /// are [shed](crate::Config::sheds_backlog). Then either

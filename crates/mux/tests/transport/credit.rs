@@ -111,6 +111,26 @@ async fn p5_b_t_25_a_request_for_credit_outlives_a_take_back_that_came_too_late(
 }
 
 #[tokio::test]
+async fn t_23_a_sender_that_is_fetching_blocks_asks_for_more_credit_only_with_the_first() {
+    let peer = Peer::start(64 * MIB, Config::default()).await;
+    let mut raw = Raw::connect(&peer, 1).await;
+    let request = Content::Open { drawn: 0, credit: 2, request: "get".into(), is_reserved: false };
+    raw.send([(1, request)]).await;
+    let (_, server) = peer.accept().await;
+    assert!(poll!(pin!(server.room(2))).is_pending());
+    raw.send([(0, Content::Ping(1))]).await;
+    while let frame = raw.next().await
+        && frame.content != Content::Pong(1)
+    {
+        assert_eq!(frame.stream.0, 0, "{frame:?}");
+    }
+
+    server.send(block(&peer.budget, b"the first").await).unwrap();
+    assert!(poll!(pin!(server.room(1))).is_pending());
+    assert_eq!(raw.next_on(1).await, Content::Want { granted: 2, blocks: 1 });
+}
+
+#[tokio::test]
 async fn p5_g_t_24_waiting_for_a_head_is_enough_to_get_a_first_page() {
     let peer = Peer::start(64 * MIB, Config::default()).await;
     let connection = peer.connect(&Budget::new(240 * 1024)).await;
