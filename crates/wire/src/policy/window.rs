@@ -275,7 +275,11 @@ impl WindowController {
     /// How much of a window of `size` must be free before it is renewed.
     fn step(&self, size: u32) -> u32 {
         match self.is_slow {
-            true => size.saturating_sub(self.size.div_ceil(9)).max(1),
+            true => {
+                // What is left lasts its reader a tick, unless that would be over a ninth.
+                let left = self.size.div_ceil(self.unread_ticks.max(9).into());
+                size.saturating_sub(left).max(1)
+            }
             false => (size / 2).clamp(1, LARGEST_STEP),
         }
     }

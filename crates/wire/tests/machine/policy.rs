@@ -247,6 +247,15 @@ fn a_slow_download_moves_in_bursts_and_its_reader_never_waits() {
 }
 
 #[test]
+fn a_very_slow_download_uses_nearly_all_of_a_narrow_window_in_each_step() {
+    let (mut transfer, slow) = (Transfer::to(Side::Client, 100), Phase { read_rate: 2, ..FAST });
+    transfer.window = WindowController::following(0).limited(13);
+    transfer.run(20_000, slow);
+    assert_eq!(transfer.run(240_000, slow), 480);
+    assert!(transfer.grants <= 40, "{} grants", transfer.grants);
+}
+
+#[test]
 fn p5_b_idle_credit_is_taken_back_and_sooner_when_memory_is_short() {
     for (shortage, ticks) in [(Shortage::None, 8), (Shortage::Surplus, 2), (Shortage::Reserve, 2)] {
         let mut transfer = Transfer::to(Side::Server, 2);
