@@ -126,6 +126,23 @@ impl TcpStream {
         }
     }
 
+    /// The same, for bytes that more will follow at once. The kernel keeps a last packet that is not full until
+    /// the next write, or until it is [pushed](Self::push).
+    pub fn try_write_part(&self, bytes: &[u8]) -> io::Result<usize> {
+        match &self.0 {
+            #[cfg(target_os = "linux")]
+            Real(tcp) => tcp.try_io(tokio::io::Interest::WRITABLE, || {
+                SockRef::from(tcp).send_with_flags(bytes, libc::MSG_MORE | libc::MSG_NOSIGNAL)
+            }),
+            _ => self.try_write(bytes),
+        }
+    }
+
+    /// Sends what the kernel has kept. It is for a socket whose small writes leave at once.
+    pub fn push(&self) -> io::Result<()> {
+        self.set_nodelay(true)
+    }
+
     /// Sets whether small writes leave at once.
     pub fn set_nodelay(&self, nodelay: bool) -> io::Result<()> {
         match &self.0 {

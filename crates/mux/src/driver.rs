@@ -155,6 +155,7 @@ impl<M> Driver<M> {
     /// Writes the batch, and returns whether another could follow at once.
     fn write(&mut self, cx: &mut Context<'_>) -> Result<bool, Loss> {
         if self.batch.is_empty() {
+            self.carrier.socket().map(Socket::push).transpose()?;
             return Ok(false);
         }
         let was_full = self.batch.is_full();

@@ -41,6 +41,8 @@ pub(crate) struct Socket {
     records: Records,
     inbox: Inbox,
     outbox: Outbox,
+    /// The kernel may be keeping the end of the last batch for the next.
+    has_part: bool,
 }
 
 impl Socket {
@@ -69,7 +71,11 @@ impl Socket {
 
     fn new(tcp: TcpStream, agreed: Negotiated) -> Result<(Self, Vec<u8>), Loss> {
         let (records, protocol) = (agreed.records, agreed.protocol.ok_or(Loss::WrongProtocol)?);
-        Ok((Self { tcp, records, inbox: Inbox::default(), outbox: Outbox::default() }, protocol))
+        Ok((Self::of(tcp, records), protocol))
+    }
+
+    fn of(tcp: TcpStream, records: Records) -> Self {
+        Self { tcp, records, inbox: Inbox::default(), outbox: Outbox::default(), has_part: false }
     }
 
     /// Adds whole frames to `frames`. It is ready when its quota is used up and more may be waiting.
@@ -135,9 +141,16 @@ impl Socket {
     }
 
     /// Encrypts a batch and empties it, which frees its pages. What the kernel does not take at
-    /// once waits for [`poll_flush`](Self::poll_flush).
+    /// once waits for [`poll_flush`](Self::poll_flush). A full batch must be followed at once by another, or by a
+    /// [`push`](Self::push).
     pub(crate) fn write(&mut self, batch: &mut Batch) -> io::Result<()> {
-        self.outbox.write(&self.tcp, &mut self.records, batch)
+        self.has_part = batch.is_part();
+        self.outbox.write(&self.tcp, &mut self.records, batch, self.has_part)
+    }
+
+    /// No batch follows for now.
+    pub(crate) fn push(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.has_part) { self.tcp.push() } else { Ok(()) }
     }
 
     /// Is ready when all that was written is with the kernel.
@@ -149,7 +162,7 @@ impl Socket {
     pub(crate) async fn write_one(&mut self, frame: Frame<Block>) -> io::Result<()> {
         let mut batch = Batch::default();
         batch.push(frame);
-        self.write(&mut batch)?;
+        self.outbox.write(&self.tcp, &mut self.records, &mut batch, false)?;
         poll_fn(|cx| self.poll_flush(cx)).await
     }
 
@@ -231,10 +244,39 @@ mod tests {
         peer.write_all(&bytes).await.unwrap();
         while tcp.peek(&mut bytes).await.unwrap() < bytes.len() {}
 
-        let mut socket =
-            Socket { tcp: tcp.into(), records, inbox: Inbox::default(), outbox: Outbox::default() };
+        let mut socket = Socket::of(tcp.into(), records);
         poll_fn(|cx| socket.poll_read(cx, &mut Vec::new(), 0)).await.unwrap();
         assert!(socket.inbox.kept.len() < 17 * 1024, "{}", socket.inbox.kept.len());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn only_a_full_batch_of_blocks_waits_to_fill_its_packet_and_only_until_it_is_pushed() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let page = crate::Budget::new(1 << 20).account("").child().lease(1).await.page();
+        let mut page = page.unwrap();
+        page.extend(b"a block");
+        let block = page.into_block(0);
+        let data = || Content::Data { checksum: 0, block: block.clone() };
+        for (limit, last, waits) in [
+            (1, data(), true),
+            (SMALL_BATCH, data(), false),
+            (1, Content::End([].as_ref().into()), false),
+        ] {
+            let _peer = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (tcp, [records, _]) = (listener.accept().await.unwrap().0, pair().await);
+            tcp.writable().await.unwrap();
+            let (mut socket, mut batch) = (Socket::of(tcp.into(), records), Batch::default());
+            tune(&socket.tcp).unwrap();
+            batch.limit = limit;
+            for content in [data(), last] {
+                batch.push(Frame { stream: keelhaul_wire::StreamId(1), content });
+            }
+            socket.write(&mut batch).unwrap();
+            assert_eq!(socket.has_part, waits);
+            socket.push().unwrap();
+            assert!(!socket.tcp.has_unsent());
+        }
     }
 
     #[tokio::test]
@@ -254,8 +296,7 @@ mod tests {
         // With all of it here, the socket itself gives no cause to wait.
         while tcp.peek(&mut bytes).await.unwrap() < bytes.len() {}
 
-        let mut socket =
-            Socket { tcp: tcp.into(), records, inbox: Inbox::default(), outbox: Outbox::default() };
+        let mut socket = Socket::of(tcp.into(), records);
         let (mut read, mut polls) = (std::pin::pin!(socket.read_one()), 0);
         let counted = poll_fn(|cx| {
             polls += 1;

@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use keelhaul_env::net::TcpStream;
 use keelhaul_tls::{MAX_OVERHEAD, MAX_PLAINTEXT, Records};
-use keelhaul_wire::Frame;
+use keelhaul_wire::{Content, Frame};
 use tokio::io::AsyncWrite;
 
 use crate::budget::{Block, Buffer};
@@ -31,6 +31,8 @@ pub(crate) struct Batch {
     /// In place of those two, for a peer in this process.
     local: Option<Vec<Frame<Buffer>>>,
     size: usize,
+    /// It has a frame that is of use to the peer without those that follow.
+    is_urgent: bool,
     pub(crate) limit: usize,
 }
 
@@ -52,6 +54,13 @@ impl Batch {
             self.size += size;
             return frames.push(frame);
         }
+        self.is_urgent |= !matches!(
+            frame.content,
+            Content::Data { .. }
+                | Content::Open { drawn: 1.., .. }
+                | Content::Want { .. }
+                | Content::Times { .. }
+        );
         let before = self.bytes.len();
         if let Some(block) = frame.encode(&mut self.bytes) {
             self.size += block.len();
@@ -66,6 +75,12 @@ impl Batch {
 
     pub(crate) fn is_full(&self) -> bool {
         self.size >= self.limit
+    }
+
+    /// Whether its last packet may wait to be filled by the next batch. Where packets are large, each batch would
+    /// otherwise end in one that is nearly empty, and costs as much as a full one.
+    pub(super) fn is_part(&self) -> bool {
+        self.is_full() && !self.is_urgent
     }
 
     /// Gives its bytes to `seal` in order, at most a record's worth at a time, and empties itself.
@@ -88,7 +103,7 @@ impl Batch {
         gathered.extend_from_slice(&self.bytes[start..]);
         self.bytes.clear();
         self.bytes.shrink_to(4096);
-        self.size = 0;
+        (self.size, self.is_urgent) = (0, false);
         seal(&gathered)
     }
 }
@@ -106,6 +121,7 @@ impl Outbox {
         tcp: &TcpStream,
         records: &mut Records,
         batch: &mut Batch,
+        is_part: bool,
     ) -> io::Result<()> {
         SCRATCH.with_borrow_mut(|scratch| {
             let mut size = 0;
@@ -114,7 +130,8 @@ impl Outbox {
                 size += records.seal(plaintext, &mut scratch[size..])?;
                 Ok::<_, io::Error>(())
             })?;
-            let taken = match self.bytes.is_empty().then(|| tcp.try_write(&scratch[..size])) {
+            let write = if is_part { TcpStream::try_write_part } else { TcpStream::try_write };
+            let taken = match self.bytes.is_empty().then(|| write(tcp, &scratch[..size])) {
                 Some(Ok(taken)) => taken,
                 Some(Err(error)) if error.kind() != io::ErrorKind::WouldBlock => return Err(error),
                 _ => 0,
