@@ -210,9 +210,14 @@ impl Reader {
         self.asked_to = self.position.offset;
     }
 
-    /// Drives every read, and takes the oldest if it has ended.
+    /// Drives every read, and takes the oldest if it has ended. A slow download's step often lies across two cells.
+    /// Its parts wait for each other, so that they share their packets.
     fn poll_oldest(&mut self, cx: &mut Context<'_>) -> Poll<Option<Result<Fetched, Error>>> {
         self.reads.iter_mut().for_each(|read| _ = read.poll_unpin(cx));
+        let is_under_way = |read: &MaybeDone<_>| matches!(read, MaybeDone::Future(_));
+        if self.promised <= CELL_BLOCKS && self.reads.iter().any(is_under_way) {
+            return Poll::Pending;
+        }
         let Some(oldest) = self.reads.front_mut() else { return Poll::Ready(None) };
         let Some(result) = Pin::new(oldest).take_output() else { return Poll::Pending };
         self.reads.pop_front();
