@@ -1,21 +1,18 @@
 //! Writing one chunk: whole, if all its blocks are at hand, or else as they come.
 
-use std::future::poll_fn;
 use std::mem;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU32};
-use std::task::{Context, Poll};
+use std::task::Context;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
 use keelhaul_coding::{CodedChunk, stripe_blocks};
 use keelhaul_model::checksum::{BlockPosition, ChunkSum};
 use keelhaul_model::chunk::request::Operation;
-use keelhaul_model::chunk::{
-    Abandon, Append, Chunk, ChunkId, Owner, Piece, Scheme, Seal, UploadId,
-};
+use keelhaul_model::chunk::{Abandon, Append, Chunk, ChunkId, Owner, Scheme, Seal, UploadId};
 use keelhaul_model::cluster::Group;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::limits::{MAX_CHUNK_BYTES, MAX_TRANSFER_BLOCKS};
@@ -31,10 +28,10 @@ use crate::client::StorageClient;
 use crate::coded::{Pieces, Reservation};
 use crate::copies::Copies;
 use crate::held_back::{are_backed_up, await_together, is_network_full};
+use crate::linger::{LINGER, is_slow};
 use crate::node::{CaughtUp, Node, recent_latency};
 use crate::patience::Patience;
 use crate::quorum::SealRule;
-use crate::round::wait_for_round;
 use crate::scope::RequestScope;
 use crate::timers::{DEAD_AFTER, POLL, STALL, SUSPECT_AFTER};
 use crate::topology::Topology;
@@ -55,8 +52,9 @@ const WORTH_AN_APPEND: usize = 32;
 /// makes fewer small chunks, and keeps the uploads that wait for that room waiting.
 const CROWDED_CHUNK_AGE: Duration = Duration::from_millis(250);
 
-/// A node whose seals take less than this has a disk that is neither spinning nor behind.
-const QUICK_SEAL: Duration = Duration::from_millis(20);
+/// A node whose seals take less than this, with the way there and back, has a disk that is neither spinning
+/// nor behind.
+const QUICK_SEAL: Duration = Duration::from_millis(150);
 
 /// How many groups a whole chunk is offered to, and how often a seal is tried.
 const MAX_TRIES: usize = 3;
@@ -152,13 +150,19 @@ impl Destination {
         grow(&mut chunk, blocks);
         let (group, step) =
             (topology.group(group)?, self.storage.scope.clone().with_priority(priority));
-        let append = append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch, None)));
+        let append = append_request(&chunk, 0, Some(self.seal_request(&chunk, group.epoch)));
         let seals = nodes.into_iter().map(|node| {
             let (step, append, blocks) = (step.clone(), append.clone(), blocks.to_vec());
             (node.clone(), async move { node.append(&step, append, blocks, None).await })
         });
         let is_bulk = !priority.is_small();
-        let rule = SealRule { group, quorum: topology.quorum(), late_timeout: STALL, is_bulk };
+        let rule = SealRule {
+            group,
+            quorum: topology.quorum(),
+            late_timeout: STALL,
+            is_bulk,
+            linger: Duration::ZERO,
+        };
         self.storage.seal(rule, seals).await.map(|()| chunk)
     }
 
@@ -240,8 +244,13 @@ impl Destination {
         topology.choose_group_for(name)
     }
 
-    fn seal_request(&self, chunk: &Chunk, epoch: Epoch, piece: Option<Piece>) -> Seal {
-        Seal { chunk: Some(*chunk), owner: Some(self.upload.owner.clone()), epoch, piece }
+    fn seal_request(&self, chunk: &Chunk, epoch: Epoch) -> Seal {
+        Seal {
+            chunk: Some(*chunk),
+            owner: Some(self.upload.owner.clone()),
+            epoch,
+            ..Seal::default()
+        }
     }
 }
 
@@ -376,7 +385,7 @@ impl OpenChunk {
     /// `reservation` is kept until the nodes have answered.
     ///
     /// The cells of one that `is_last` go with the seals, which saves a request to each node. That keeps their
-    /// memory until the sync, so it is done only where syncs are quick. Nor is it where they would wait at our
+    /// memory until the sync, so it is done only where syncs are quick and others do not need it. Nor is it where they would wait at our
     /// pacer, for longer on one link than on the next: the keeper would repair the last piece.
     pub(crate) fn append_stripe(
         &mut self,
@@ -389,8 +398,8 @@ impl OpenChunk {
         let stripe_bytes = stripe_blocks(self.scheme()) * BLOCK_BYTES;
         assert!(before.is_multiple_of(stripe_bytes), "nothing can follow a short stripe");
         grow(&mut self.chunk, &blocks);
-        // Those that wait for a round would all leave in one burst.
-        let is_sealed_next = is_last && self.wait_for_round().is_none();
+        let is_sealed_next =
+            is_last && !reservation.as_ref().is_some_and(Reservation::is_in_demand);
         let coded = CodedChunk::new(self.chunk).zip(self.pieces.as_mut());
         let (coded, pieces) = coded.expect("only a coded chunk is given stripes");
         let mut cells = pieces.add(&coded, blocks, lease);
@@ -471,10 +480,7 @@ impl OpenChunk {
     /// Makes the chunk durable. Each replica is sent the seal when it has answered its appends.
     pub(crate) async fn seal(mut self) -> Result<Chunk, Error> {
         self.send_held();
-        if let Some(wait) = self.wait_for_round() {
-            Box::pin(self.drive_for(wait)).await?;
-        }
-        let storage = &self.destination.storage;
+        let (storage, linger) = (&self.destination.storage, self.linger());
         // A late replica's appends hold the client's credit, so it gets one lag in all (P5.f).
         let lag = self.copies.lag(storage.shared.config.replica_lag);
         let (usual_lag, members) = (self.copies.lag(Duration::ZERO), self.copies.close());
@@ -490,13 +496,14 @@ impl OpenChunk {
             let topology = storage.topology();
             let group = topology.group(self.chunk.group)?;
             let seals = members.iter().cloned().filter_map(|(node, caught_up)| {
-                let (request, scope) = (self.seal_for(node.id, group)?, storage.scope.clone());
+                let (request, scope) =
+                    (self.seal_for(node.id, group, linger)?, storage.scope.clone());
                 let last = self.pieces.as_ref().and_then(|it| it.last.clone());
                 Some((node.clone(), seal_after(caught_up, node, scope, request, last)))
             });
             let quorum =
                 if self.pieces.is_some() { coded_quorum(self.scheme()) } else { topology.quorum() };
-            let rule = SealRule { group, quorum, late_timeout, is_bulk };
+            let rule = SealRule { group, quorum, late_timeout, is_bulk, linger };
             match storage.seal(rule, Vec::from_iter(seals).into_iter()).await {
                 Ok(()) => break,
                 Err(error) if error.kind == ErrorKind::StaleEpoch && tries + 1 < MAX_TRIES => {
@@ -515,28 +522,25 @@ impl OpenChunk {
         Ok(self.chunk)
     }
 
-    fn wait_for_round(&self) -> Option<Duration> {
+    /// How long its nodes may wait with their syncs. They may not if one is lost, since that leaves none to spare.
+    fn linger(&self) -> Duration {
         let bytes = self.chunk.origin + u64::from(self.chunk.size);
-        wait_for_round(self.destination.upload.id.started_ms, bytes, now_ms())
-            .filter(|_| self.pieces.is_some())
-    }
-
-    /// It stops early if a node is lost, since that leaves none to spare.
-    async fn drive_for(&mut self, wait: Duration) -> Result<(), Error> {
-        let mut timer = pin!(sleep(wait));
-        poll_fn(|context| {
-            self.drive(|| false, context)?;
-            match self.copies.is_degraded() {
-                true => Poll::Ready(Ok(())),
-                false => timer.as_mut().poll(context).map(Ok),
-            }
-        })
-        .await
+        let is_slow = is_slow(self.destination.upload.id.started_ms, bytes, now_ms());
+        if is_slow && self.pieces.is_some() && !self.copies.is_degraded() {
+            LINGER
+        } else {
+            Duration::ZERO
+        }
     }
 
     /// The request that seals a node's copy or piece. There is none for a node that has lost the
     /// position whose piece it was sent, even if it now has another. It comes with the blocks that go with it.
-    fn seal_for(&self, node: NodeId, group: &Group) -> Option<(Operation, Vec<Block>)> {
+    fn seal_for(
+        &self,
+        node: NodeId,
+        group: &Group,
+        linger: Duration,
+    ) -> Option<(Operation, Vec<Block>)> {
         let mut cell = Vec::new();
         let (kept, piece) = match CodedChunk::new(self.chunk).zip(self.pieces.as_ref()) {
             None => (self.chunk, None),
@@ -550,7 +554,9 @@ impl OpenChunk {
                 (coded.piece(index), Some(pieces.describe(&coded, index)))
             }
         };
-        let seal = self.destination.seal_request(&self.chunk, group.epoch, piece);
+        let linger_ms = linger.as_millis() as u32;
+        let seal =
+            Seal { piece, linger_ms, ..self.destination.seal_request(&self.chunk, group.epoch) };
         let first_block = kept.size.div_ceil(BLOCK_BYTES) - cell.len() as u32;
         Some((append_request(&kept, first_block, Some(seal)), cell))
     }
@@ -589,7 +595,7 @@ async fn seal_after(
     scope: RequestScope,
     (request, cell): (Operation, Vec<Block>),
     _memory: impl Send,
-) -> Result<(), Error> {
+) -> Result<Duration, Error> {
     caught_up.await?;
     match &request {
         Operation::Append(append) if !cell.is_empty() => {

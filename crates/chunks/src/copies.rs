@@ -154,7 +154,7 @@ impl Copies {
             let ((append, blocks), guard) = (append_for(node.id), guard.clone());
             appends.get_or_insert_default().push(Box::pin(async move {
                 let _guard = guard;
-                node.append(&scope, append, blocks, opening).await
+                node.append(&scope, append, blocks, opening).await.map(drop)
             }));
         }
     }

@@ -11,8 +11,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared, poll_immediate};
 use keelhaul_coding::CELL_BLOCKS;
-use keelhaul_model::chunk::Appended;
 use keelhaul_model::chunk::request::Operation;
+use keelhaul_model::chunk::{Append, Appended};
 use keelhaul_model::cluster::StorageNode;
 use keelhaul_model::{Error, ErrorKind, NodeId};
 use keelhaul_mux::{
@@ -340,28 +340,28 @@ impl Node {
         move || mem::replace(&mut seen, self.bulk_answers.load(Relaxed)) != seen
     }
 
-    /// Sends a seal that has no blocks.
+    /// Sends a seal that has no blocks. Says how long it lingered.
     pub(crate) async fn seal(
         &self,
         scope: &RequestScope,
         operation: Operation,
-    ) -> Result<(), Error> {
-        let write = Write::begin(self, scope);
+    ) -> Result<Duration, Error> {
+        let write = Write::begin(self, scope, &operation);
         let _permit = self.queue_write(scope, &[]).await?;
-        self.send_write(scope, operation, Vec::new()).await.map(|()| write.succeed())
+        self.send_write(scope, operation, Vec::new()).await.map(|it| write.succeed(it))
     }
 
     /// Sends blocks, and waits if the node has no room in its table of open chunks. It keeps them until
     /// the answer only if a refusal is likely: if the node is crowded, or if the chunk is `opening` and
-    /// so has yet to hear.
+    /// so has yet to hear. Says how long its seal lingered.
     pub(crate) async fn append(
         &self,
         scope: &RequestScope,
         operation: Operation,
         body: Vec<Block>,
         opening: Option<Opening>,
-    ) -> Result<(), Error> {
-        let write = Write::begin(self, scope);
+    ) -> Result<Duration, Error> {
+        let write = Write::begin(self, scope, &operation);
         if let Some(place) = &opening {
             let acquire = || self.opening_queue.acquire(&scope.context, weight(&body));
             self.in_queue(pin!(place.get_or_init(acquire))).await?;
@@ -370,7 +370,7 @@ impl Node {
         loop {
             let permit = self.queue_write(scope, &body).await?;
             if opening.is_none() && !self.is_crowded() && give_up_at.is_none() {
-                return self.send_write(scope, operation, body).await.map(|()| write.succeed());
+                return self.send_write(scope, operation, body).await.map(|it| write.succeed(it));
             }
             match self.send_write(scope, operation.clone(), body.clone()).await {
                 Err(error) if error.kind == ErrorKind::Busy => {
@@ -380,7 +380,7 @@ impl Node {
                         return Err(error);
                     }
                 }
-                answer => return answer.map(|()| write.succeed()),
+                answer => return answer.map(|it| write.succeed(it)),
             }
             // The appends that pass meanwhile let their chunks be sealed, which makes the room.
             drop(permit);
@@ -403,11 +403,11 @@ impl Node {
         scope: &RequestScope,
         operation: Operation,
         body: Vec<Block>,
-    ) -> Result<(), Error> {
+    ) -> Result<Duration, Error> {
         let answer = self.exchange(scope, operation, body, None).await?.bytes;
-        let is_crowded = Appended::decode(answer).is_ok_and(|answer| answer.is_crowded);
+        let Appended { is_crowded, lingered_us } = Appended::decode(answer).unwrap_or_default();
         self.is_crowded.store(is_crowded, Relaxed);
-        Ok(())
+        Ok(Duration::from_micros(lingered_us.into()))
     }
 
     /// Says what went wrong with a request to this node, and names the node.
@@ -432,35 +432,39 @@ fn weight(body: &[Block]) -> u32 {
 struct Write<'a> {
     node: &'a Node,
     is_bulk: bool,
+    /// It is then no load, since the node mostly waits.
+    lingers: bool,
     started: Instant,
     _call: Call<'a>,
 }
 
 impl<'a> Write<'a> {
-    fn begin(node: &'a Node, scope: &'a RequestScope) -> Self {
-        node.writes_in_flight.fetch_add(1, Relaxed);
+    fn begin(node: &'a Node, scope: &'a RequestScope, operation: &Operation) -> Self {
         let is_bulk = !scope.context.priority.is_small();
-        if is_bulk {
+        let lingers = matches!(operation, Operation::Append(Append { seal: Some(it), .. }) if it.linger_ms > 0);
+        node.writes_in_flight.fetch_add(u32::from(!lingers), Relaxed);
+        if is_bulk && !lingers {
             let writes = &mut *node.bulk_writes.lock();
             writes.in_flight += 1;
             writes.idle_time += writes.idle_since.take().map_or(Duration::ZERO, |it| it.elapsed());
         }
-        Self { node, is_bulk, started: Instant::now(), _call: scope.waits.call(node.id) }
+        Self { node, is_bulk, lingers, started: Instant::now(), _call: scope.waits.call(node.id) }
     }
 
-    fn succeed(self) {
+    fn succeed(self, lingered: Duration) -> Duration {
         if self.is_bulk {
             let writes = &mut *self.node.bulk_writes.lock();
-            writes.latest = self.started.elapsed();
+            writes.latest = self.started.elapsed().saturating_sub(lingered);
             writes.latency.record(writes.latest);
         }
+        lingered
     }
 }
 
 impl Drop for Write<'_> {
     fn drop(&mut self) {
-        self.node.writes_in_flight.fetch_sub(1, Relaxed);
-        if self.is_bulk {
+        self.node.writes_in_flight.fetch_sub(u32::from(!self.lingers), Relaxed);
+        if self.is_bulk && !self.lingers {
             let writes = &mut *self.node.bulk_writes.lock();
             writes.in_flight -= 1;
             writes.idle_since = (writes.in_flight == 0).then(Instant::now);
@@ -480,6 +484,11 @@ pub(crate) struct Timer<'a>(&'a Health, Instant);
 impl<'a> Timer<'a> {
     pub(crate) fn start(health: &'a Health) -> Self {
         Self(health, Instant::now())
+    }
+
+    /// Ends it, and leaves out a time for which the node was asked to wait.
+    pub(crate) fn end_without(mut self, lingered: Duration) {
+        self.1 += lingered.min(self.1.elapsed());
     }
 }
 

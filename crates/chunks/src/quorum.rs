@@ -30,6 +30,8 @@ pub(crate) struct SealRule<'a> {
     pub(crate) late_timeout: Duration,
     /// Whether the seals go by the bulk links.
     pub(crate) is_bulk: bool,
+    /// How long each node may wait for other seals. The last is not late for that.
+    pub(crate) linger: Duration,
 }
 
 /// How far the seals of one chunk have got.
@@ -68,14 +70,15 @@ impl Race {
 
 impl StorageClient {
     /// Runs one seal for each of some nodes. Succeeds when all have synced the chunk, or when a
-    /// quorum has and the rest have failed or are late. Only the group's members count.
+    /// quorum has and the rest have failed or are late. Only the group's members count. Each seal says
+    /// how long it lingered.
     pub(crate) async fn seal<F>(
         &self,
         rule: SealRule<'_>,
         seals: impl Iterator<Item = (Arc<Node>, F)>,
     ) -> Result<(), Error>
     where
-        F: Future<Output = Result<(), Error>> + Send + 'static,
+        F: Future<Output = Result<Duration, Error>> + Send + 'static,
     {
         assert!(rule.quorum > 0, "a chunk that no node has would count as durable");
         let (mut nodes, mut calls) = (Vec::<(Arc<Node>, bool)>::new(), SmallUnordered::default());
@@ -87,8 +90,7 @@ impl StorageClient {
             nodes.push((node.clone(), true));
             calls.push(async move {
                 let timer = Timer::start(&node.seals);
-                let result = seal.await;
-                drop(timer);
+                let result = seal.await.map(|lingered| timer.end_without(lingered));
                 (node, result)
             });
         }
@@ -97,7 +99,7 @@ impl StorageClient {
             .scope
             .unless_expired(pin!(self.await_quorum(rule.quorum, &mut race, &mut calls)))
             .await;
-        let mut timer = PeerTimer::new(margin.ok_or_else(too_few)??);
+        let mut timer = PeerTimer::new(margin.ok_or_else(too_few)?? + rule.linger);
         let overdue = poll_fn(|cx| {
             while let Poll::Ready(answer) = calls.poll_next_unpin(cx) {
                 let Some((node, result)) = answer else { return Poll::Ready(None) };

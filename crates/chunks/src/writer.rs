@@ -307,10 +307,13 @@ impl Writer {
                 let Some(open) = &mut self.open else {
                     return self.place(Batch::Copies(stripe.blocks));
                 };
+                let is_short = stripe.is_short();
                 let Stripe { blocks, lease, reservation, .. } = *stripe;
                 blocks.iter().for_each(|block| self.sum.update(block));
+                // Nothing can follow a short stripe in its chunk, so that needs no end mark.
                 let is_last = self.sum.size == self.size
-                    && self.coding.as_ref().is_some_and(|it| it.is_ending);
+                    && self.coding.as_ref().is_some_and(|it| it.is_ending)
+                    || is_short && self.sealing.is_none();
                 open.append_stripe(blocks, lease, Some(reservation), is_last);
                 Ok(None)
             }

@@ -64,6 +64,33 @@ fn o_91_stripes_that_come_as_bursts_are_coded_however_far_apart_and_a_trickle_is
 }
 
 #[test]
+fn a_slow_uploads_seals_linger_and_a_short_stripe_travels_with_them_though_its_end_mark_is_late() {
+    let cluster = Harness::start_unhedged(nodes(7));
+    let total = |metric: &str| -> f64 {
+        let metric = format!("keelhaul_storage_{metric}");
+        (0..7).map(|it| cluster.metric(&format!("storage-{it}"), &metric)).sum()
+    };
+    let mut sizes = 2 * CELL + 1..;
+    let mut upload_after = |pause| {
+        upload(&cluster, sizes.next().unwrap(), async |upload, blocks| {
+            upload.announce_stripe();
+            sleep(pause).await;
+            upload.send(blocks).await;
+            sleep(Duration::from_millis(50)).await;
+        })
+    };
+    upload_after(Duration::from_secs(4));
+    // No other sync comes, so each of the five that must answer has waited all that it might.
+    assert!(total("append_duration_seconds_sum") >= 0.5);
+
+    // The gateway must have seen that seals are quick, and on a busy machine they may not be.
+    wait_until("an upload takes six requests", || {
+        let before = total("appends_total");
+        upload_after(Duration::ZERO) > 0 && total("appends_total") == before + 6.0
+    });
+}
+
+#[test]
 fn o_92_an_upload_that_declares_a_large_size_is_coded_though_it_shows_no_burst() {
     let cluster = Harness::start(nodes(7));
     let size = CELL + 4 * BLOCK;

@@ -260,7 +260,7 @@ impl Reservation {
     }
 
     /// Whether so much of the pool is taken that others may soon wait for this stripe's memory.
-    pub(super) fn is_in_demand(&self) -> bool {
+    pub(crate) fn is_in_demand(&self) -> bool {
         self.pool.pages_in_use() > self.pool.capacity / 2
     }
 

@@ -29,6 +29,11 @@ impl Stripe {
         }
     }
 
+    /// Whether it has less than a whole stripe's bytes.
+    pub(crate) fn is_short(&self) -> bool {
+        self.room() > 0 || self.blocks.last().is_some_and(|last| last.len() < BLOCK_SIZE)
+    }
+
     /// Takes as many of `blocks` as it has room for. From then on they are charged to its own
     /// lease, so the stream that they came on gets its credit back as if they had been sent.
     pub(super) fn fill_from(&mut self, blocks: &mut Vec<Block>) {

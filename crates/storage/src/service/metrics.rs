@@ -68,7 +68,7 @@ impl Metrics {
         registry.register("load", "Appends, reads and fetches under way", metrics.load.clone());
         for (name, help, Durations(histogram)) in [
             ("read_duration_seconds", "Reads, from request to answer", &metrics.read_duration),
-            ("append_duration_seconds", "Appends, with any seal's sync", &metrics.append_duration),
+            ("append_duration_seconds", "Appends, with any seal's waits", &metrics.append_duration),
         ] {
             registry.register(name, help, histogram.clone());
         }

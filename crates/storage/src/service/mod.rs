@@ -175,10 +175,10 @@ impl StorageService {
             (Operation::Append(append), exchange) => {
                 let key = append.id.try_into()?;
                 let name = latest::name_of(&append).filter(|_| context.priority.is_small());
-                self.append(append, context, exchange).await?;
+                let lingered = self.append(append, context, exchange).await?;
                 name.inspect(|name| self.latest.lock().insert(*name, key));
                 self.watchers.wake(key);
-                return Ok(self.appended());
+                return Ok(self.appended(lingered));
             }
             (Operation::Preview(preview), Exchange::Call(call)) => {
                 self.preview(preview, context, call)

@@ -1,5 +1,7 @@
 //! Appends and reads.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::checksum::BlockPosition;
@@ -14,6 +16,9 @@ use prost::Message;
 use super::{Exchange, StorageService};
 use crate::store::{Blocks, ChunkKey, Draft, Label, Staged, block_count};
 
+/// The longest that a seal lingers, whatever its writer allows. Its chunk is open meanwhile.
+const MOST_LINGER: Duration = Duration::from_secs(1);
+
 /// Comes after each wait and before each use of the disk, so that the disk does no work whose
 /// result nobody wants (P6.d).
 fn check_deadline(context: &RequestContext) -> Result<(), Error> {
@@ -24,15 +29,17 @@ fn check_deadline(context: &RequestContext) -> Result<(), Error> {
 }
 
 impl StorageService {
+    /// Says how long its seal lingered.
     pub(super) async fn append(
         &self,
         append: Append,
         context: &RequestContext,
         exchange: &mut Exchange,
-    ) -> Result<(), Error> {
+    ) -> Result<Duration, Error> {
         let key = ChunkKey::try_from(append.id)?;
         let draft = Draft::by_writer(key);
         let position = BlockPosition { salt: append.salt, offset: append.origin };
+        let linger_ms = append.seal.as_ref().map_or(0, |seal| seal.linger_ms);
         let seal = match append.seal {
             Some(seal) => Some((Label::new(seal.chunk, seal.owner, seal.piece)?, seal.epoch)),
             None => None,
@@ -53,7 +60,8 @@ impl StorageService {
                 blocks = self.receive(exchange).await?;
             }
             check_deadline(context)?;
-            return Ok(self.store.seal_staged(draft, label, *epoch, staged, context).await?);
+            self.store.seal_staged(draft, label, *epoch, staged, context).await?;
+            return Ok(Duration::ZERO);
         }
 
         // Whatever has arrived is written and let go before more is waited for (P5.g).
@@ -75,11 +83,16 @@ impl StorageService {
                 blocks = self.receive(exchange).await?;
             }
         }
+        let mut lingered = Duration::ZERO;
+        if linger_ms > 0 {
+            let longest = Duration::from_millis(linger_ms.into()).min(MOST_LINGER);
+            lingered = Box::pin(self.store.linger(longest)).await;
+        }
         if let Some((label, epoch)) = &seal {
             check_deadline(context)?;
             self.store.seal(draft, label, *epoch, context).await?;
         }
-        Ok(())
+        Ok(lingered)
     }
 
     /// Copies `blocks` into `cell`, and then those that follow, until it is full or the body has ended.
@@ -101,8 +114,9 @@ impl StorageService {
     }
 
     /// The answer to an append that has succeeded.
-    pub(super) fn appended(&self) -> Bytes {
-        Appended { is_crowded: self.store.is_crowded() }.encode_to_vec().into()
+    pub(super) fn appended(&self, lingered: Duration) -> Bytes {
+        let lingered_us = lingered.as_micros().try_into().unwrap_or(u32::MAX);
+        Appended { is_crowded: self.store.is_crowded(), lingered_us }.encode_to_vec().into()
     }
 
     /// The blocks that have arrived: at least one, until the body has ended.

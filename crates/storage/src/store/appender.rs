@@ -61,6 +61,8 @@ struct State {
     full: VecDeque<Arc<Run>>,
     /// Each is given back once the slots below its own have been written.
     permits: VecDeque<(HeapSlot, Permit)>,
+    /// One past the last slot that has been handed out.
+    end: HeapSlot,
     /// A seal is waiting for the slots below this.
     wanted: HeapSlot,
     /// Repair has appended since the writer last looked.
@@ -127,7 +129,8 @@ impl Appender {
         state.has_repair |= priority == Priority::Background;
         let was_idle = state.full.is_empty();
         let first = self.allocate(state, blocks.count() as u32);
-        state.permits.push_back((HeapSlot(first.0 + blocks.count() as u64), permit));
+        state.end = HeapSlot(first.0 + blocks.count() as u64);
+        state.permits.push_back((state.end, permit));
         for index in 0..blocks.count() {
             let slot = HeapSlot(first.0 + index as u64);
             let run = state.filling.get_or_insert_with(|| Run::starting_at(slot));
@@ -177,6 +180,12 @@ impl Appender {
         let mut synced = self.synced.subscribe();
         synced.wait_for(|&synced| synced > last).await.map_err(|_| Error::Closed)?;
         self.core.heap.check(slots)
+    }
+
+    /// Waits until all that has been appended so far is synced, and does nothing to bring that about.
+    pub(super) async fn synced_anyway(&self) {
+        let end = self.state.lock().end;
+        _ = self.synced.subscribe().wait_for(|&synced| synced >= end).await;
     }
 
     /// Has what is in the buffer written without waiting for more.

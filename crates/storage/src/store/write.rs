@@ -2,12 +2,14 @@
 
 use std::io::IoSliceMut;
 use std::sync::Arc;
+use std::time::Duration;
 
 use keelhaul_coding::CELL_BLOCKS;
 use keelhaul_model::checksum::BlockPosition;
 use keelhaul_model::limits::MAX_TRANSFER_BLOCKS;
 use keelhaul_model::{BLOCK_SIZE, Epoch, Priority};
 use keelhaul_queue::{Permit, RequestContext};
+use tokio::time::{Instant, timeout};
 
 use super::chunk::{self, Blocks, Label, SMALL_BYTES};
 use super::commit_queue::{HeldHeapSlots, HeldResources};
@@ -133,6 +135,14 @@ impl Store {
             staged.checksums.iter().map(|&checksum| Row { checksum, slot: HeapSlot::default() });
         let held_resources = HeldResources { claim, _memory: Some(staged.memory), slots: None };
         self.commit(Record::new(label, rows, staged.data), held_resources).await
+    }
+
+    /// Holds a seal back until the heap is synced for another reason, but for `longest` at most, and says how long
+    /// that was. The first whose time runs out syncs for them all, and their records then share a commit.
+    pub(crate) async fn linger(&self, longest: Duration) -> Duration {
+        let began = Instant::now();
+        _ = timeout(longest, self.appender.synced_anyway()).await;
+        began.elapsed()
     }
 
     /// Makes an open chunk durable and readable, if it is exactly what `label` describes. A good

@@ -186,7 +186,7 @@ impl Caller {
     ) -> Result<(), ErrorKind> {
         let Chunk { id, salt, origin, .. } = sample.chunk;
         let Holding { chunk, owner, .. } = sample.holding();
-        let seal = epoch.map(|epoch| Seal { chunk, owner, epoch, piece: None });
+        let seal = epoch.map(|epoch| Seal { chunk, owner, epoch, ..Seal::default() });
         let append = Append { id, first_block: blocks.start, salt, origin, seal };
         let mut body = Vec::new();
         for (bytes, checksum) in blocks.map(|number| sample.block(number)) {

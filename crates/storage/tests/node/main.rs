@@ -140,7 +140,7 @@ async fn p6_d_a_seal_whose_time_has_run_out_is_not_made() {
 
     let Holding { chunk, owner, .. } = sample.holding();
     let Chunk { id, salt, origin, .. } = sample.chunk;
-    let seal = Some(Seal { chunk, owner, epoch: Epoch(1), piece: None });
+    let seal = Some(Seal { chunk, owner, epoch: Epoch(1), ..Seal::default() });
     let operation = Some(Operation::Append(Append { id, first_block: 0, salt, origin, seal }));
     let request =
         Request { id: 1, tenant: 0, client: 0, time_left_ms: 1, operation }.encode_to_vec();

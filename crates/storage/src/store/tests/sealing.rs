@@ -352,6 +352,33 @@ async fn thousands_of_interleaved_uploads_share_a_few_files_and_syncs() {
 }
 
 #[tokio::test]
+async fn a_lingering_seal_shares_the_next_sync_of_the_heap_or_makes_its_own() {
+    let (disk, store) = fresh();
+    let [first, second, hurried] = [1, 2, 3].map(|it| Sample::new(it, SMALL_BYTES as usize + 1));
+    let linger = async |sample: &Sample, longest| {
+        sample.append_all(&store).await.unwrap();
+        let lingered = store.linger(longest).await;
+        sample.seal(&store, Epoch(1)).await.unwrap();
+        lingered
+    };
+    {
+        let mut patient = pin!(linger(&first, Duration::from_secs(3600)));
+        let moment = Duration::from_millis(50);
+        assert!(tokio::time::timeout(moment, &mut patient).await.is_err());
+        assert!(linger(&hurried, moment).await >= moment);
+        disk.stall_syncs(Some("heap"));
+        patient.await;
+        // What comes after a sync is not let go by it.
+        second.append_all(&store).await.unwrap();
+        assert!(store.linger(moment).await >= moment);
+        disk.stall_syncs(None);
+    }
+    let store = cut_power(&disk, store);
+    first.read_all(&store).await.unwrap();
+    hurried.read_all(&store).await.unwrap();
+}
+
+#[tokio::test]
 async fn p1_h_a_seal_whose_sync_hangs_shows_in_the_status() {
     let ((disk, store), sample) = (fresh(), Sample::new(1, KIB));
     disk.stall_syncs(Some(""));
