@@ -3,7 +3,7 @@
 Most of the farm's slow uploads are one stripe, so each sent six appends and then six seals with no bytes. They are now six requests.
 That saves the gateway and the storage nodes about 8% of a slow upload's CPU.
 
-**Status:** in force, except for uploads so slow that they [seal in rounds](seals-in-rounds.md).
+**Status:** in force, with [wider conditions](lingering-seals.md).
 
 ## The figures
 

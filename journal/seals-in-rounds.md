@@ -3,7 +3,7 @@
 A coded upload that has lasted 3 s, at under 1 MB/s, seals a chunk only at the next tenth of a second by the wall clock. Those of one round share their
 syncs and their commit, which saves about 4% of `farm-mix`. A fast upload has eight stripes on their way to storage, where it had four.
 
-**Status:** in force. A slow upload's [last stripe](last-stripe-with-the-seal.md) goes ahead of its seal again, or a round would be a burst of megabytes.
+**Status:** the eight stripes are in force. The rounds are replaced by [seals that linger on the storage nodes](lingering-seals.md).
 
 ## The problem
 
