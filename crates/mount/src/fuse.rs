@@ -16,7 +16,7 @@ use keelhaul_mux::task;
 use rustix::fs::OFlags;
 use rustix::process::{getegid, geteuid};
 
-use crate::{Access, Attributes, Claim, Error, Inode, Kind, Result, Volume};
+use crate::{Access, Attributes, Claim, Error, Inode, Kind, Result, Volume, exit};
 
 /// What programs are told to read and write at a time, and the most that the kernel passes on.
 const BLOCK_BYTES: u32 = 1 << 20;
@@ -149,7 +149,10 @@ impl Filesystem for Binding {
             | InitFlags::FUSE_FLOCK_LOCKS;
         let lacks = |it| io::Error::other(format!("the kernel's FUSE lacks {it:?}"));
         config.add_capabilities(needed).map_err(lacks)?;
-        _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        // Otherwise nothing would show that a process was killed while it wrote through a mapping.
+        if *exit::IS_KEPT {
+            _ = config.add_capabilities(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
+        }
         _ = config.set_max_write(BLOCK_BYTES);
         _ = config.set_max_background(MOST_BACKGROUND);
         Ok(())
@@ -334,15 +337,21 @@ impl Filesystem for Binding {
 
     fn read(
         &self,
-        _: &Request,
+        request: &Request,
         inode: INodeNo,
         handle: FileHandle,
         offset: u64,
         len: u32,
         _: OpenFlags,
-        _: Option<LockOwner>,
+        owner: Option<LockOwner>,
         reply: ReplyData,
     ) {
+        // Only the kernel's own reads, for its cache, have no owner.
+        if owner.is_none()
+            && let Err(errno) = self.call(inode, |it| it.fault(request.pid(), handle.0))
+        {
+            return reply.error(errno);
+        }
         self.serve(|volume| async move {
             match volume.read(handle.0, offset, len).await {
                 Ok(slices) => {

@@ -6,6 +6,7 @@
 mod buffers;
 mod draft;
 mod error;
+mod exit;
 mod folder;
 mod fuse;
 mod mount;
@@ -20,7 +21,7 @@ mod warden;
 pub use error::{Error, Result};
 pub use mount::Mount;
 pub use numbers::{Handle, Inode, ROOT, Thread};
-pub use processes::{Fate, Processes};
+pub use processes::{Fate, Followed, Processes};
 pub use spool::{Spool, SpoolFolder, Spools};
 pub use volume::{
     Access, Attributes, Claim, Flaw, Job, Kind, Options, Prepared, Unfinished, Unprepared, Volume,

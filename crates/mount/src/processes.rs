@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{self, Read};
 
 use crate::Thread;
+use crate::exit::{self, Exit};
 
 /// What is becoming of a process that closes a file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,7 +25,13 @@ pub trait Processes: Send + Sync {
 
     /// What is becoming of its process.
     fn fate(&self, thread: Thread) -> io::Result<Fate>;
+
+    /// Follows a process that may map a file. There is nothing to follow if it has gone, or if none can map one.
+    fn follow(&self, process: u32) -> io::Result<Option<Followed>>;
 }
+
+/// Says what has become of a process, even once it has gone.
+pub type Followed = Box<dyn Fn() -> io::Result<Fate> + Send + Sync>;
 
 /// The descendants of this process. It must adopt their orphans, so that none can leave.
 pub(crate) struct Family(pub(crate) u32);
@@ -102,16 +109,34 @@ impl Processes for Family {
     }
 
     fn fate(&self, thread: Thread) -> io::Result<Fate> {
-        // On some kernels a read of `stat` waits for an `exec`, and the `exec` waits for this very close.
-        // So it is read only of a thread that has given up its descriptors, as one does to exit.
-        if Status::of(thread)?.number("FDSize:")? > 0 {
-            return Ok(Fate::Sound);
-        }
-        let stat = read(&format!("/proc/{thread}/stat"))?;
-        // This link needs the same right as the exit code, which otherwise reads as 0.
-        let may_inspect = || fs::read_link(format!("/proc/{thread}/ns/user")).is_ok();
-        ending(&stat, may_inspect).ok_or_else(|| io::Error::other("its stat cannot be understood"))
+        fate(thread)
     }
+
+    fn follow(&self, process: u32) -> io::Result<Option<Followed>> {
+        let exit = if *exit::IS_KEPT { Exit::of(process)? } else { None };
+        Ok(exit.map(|exit| -> Followed {
+            Box::new(move || {
+                // In this order, since its id may be another's once it has a status.
+                let shown = fate(process);
+                exit.status()?.map_or(shown, |status| match status & SIGNAL_BITS {
+                    0 => Ok(Fate::Sound),
+                    signal => Ok(Fate::Killed(signal)),
+                })
+            })
+        }))
+    }
+}
+
+fn fate(thread: Thread) -> io::Result<Fate> {
+    // On some kernels a read of `stat` waits for an `exec`, and the `exec` waits for this very close.
+    // So it is read only of a thread that has given up its memory, as one does first of all to exit.
+    if Status::of(thread)?.field("VmSize:").is_some() {
+        return Ok(Fate::Sound);
+    }
+    let stat = read(&format!("/proc/{thread}/stat"))?;
+    // This link needs the same right as the exit code, which otherwise reads as 0.
+    let may_inspect = || fs::read_link(format!("/proc/{thread}/ns/user")).is_ok();
+    ending(&stat, may_inspect).ok_or_else(|| io::Error::other("its stat cannot be understood"))
 }
 
 impl Status {

@@ -49,6 +49,43 @@ fn p2_a_a_killed_writer_fails_its_job() {
     });
 }
 
+/// Python's own `mmap` would keep a descriptor.
+const MAPPER: &str = "import ctypes, os, sys
+c = ctypes.CDLL(None); c.mmap.restype = ctypes.c_void_p
+file = os.open('a', os.O_RDWR | os.O_TRUNC); exec(sys.argv[1])
+at = c.mmap(None, ctypes.c_size_t(8), 3, 1, file, ctypes.c_long(0)); os.close(file)
+fill = lambda: ctypes.memset(at, ord('x'), 8); die = lambda: os.kill(os.getpid(), 9)
+exec(sys.argv[2])";
+
+#[test]
+fn p2_a_a_writer_that_is_killed_with_only_a_mapping_fails_its_job() {
+    scene(|scene| {
+        let (cut, gap) = ("os.ftruncate(file, 8)", "os.pwrite(file, bytes(1), 7)");
+        let script = |sizing: &str, work: &str| {
+            format!("/usr/bin/python3 -Sc \"{MAPPER}\" '{sizing}' '{work}' || true")
+        };
+        let trial = "python3 -c \"import mmap; f = open('t', 'w+'); f.truncate(1); mmap.mmap(f.fileno(), 1)\"";
+        if failed(&mut scene.job(&format!("{trial}; exit 1"))).1.contains("No such device") {
+            // Before Linux 6.15, no job can write through a mapping.
+            return;
+        }
+        for user in scene.users() {
+            scene.put("a", "old");
+            for (sizing, work) in [
+                (cut, "fill(); die()"),
+                (cut, "die()"),
+                (gap, "die()"),
+                ("os.write(file, bytes(8))", "fill(); die()"),
+                (cut, "os.wait() if os.fork() else (fill(), die())"),
+            ] {
+                assert_spoiled(scene, &mut scene.job_of(user, &script(sizing, work)), "killed");
+            }
+            succeeded(scene.job_of(user, &script(cut, "fill()")).output().unwrap());
+            assert_eq!(scene.text("a").unwrap(), "xxxxxxxx");
+        }
+    });
+}
+
 #[test]
 fn a_process_that_fails_or_only_loses_its_reader_does_not() {
     scene(|scene| {

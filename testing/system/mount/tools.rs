@@ -60,7 +60,7 @@ fn files_can_be_mapped_but_only_a_job_writes_through_a_mapping() {
         let write =
             python("f = open('b', 'w+'); f.truncate(3); mmap.mmap(f.fileno(), 3)[:] = b'new'");
         assert_eq!(scene.run(&read), "mapped\n");
-        // Kernels before 6.6 refuse it there too.
+        // Kernels before 6.15 refuse it there too.
         let output = scene.job(&write).output().unwrap();
         assert_eq!(scene.text("b").as_deref(), output.status.success().then_some("new"));
         assert!(

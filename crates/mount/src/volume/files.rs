@@ -164,11 +164,24 @@ impl Volume {
         }
     }
 
+    /// Comes before a read that fills a page of a mapping for `thread`.
+    pub fn fault(&self, thread: Thread, handle: Handle) -> Result<()> {
+        match self.opened(handle)? {
+            Open::Draft { can_write: true, .. } => self.note_mapper(thread, handle),
+            _ => Ok(()),
+        }
+    }
+
     /// Writes all of `bytes`. It waits only for the spool.
     pub fn write(&self, thread: Thread, handle: Handle, offset: u64, bytes: &[u8]) -> Result<()> {
         self.note_write(thread)?;
         match self.opened(handle)? {
-            Open::Draft { written, can_write: true } => written.draft.write(offset, bytes),
+            Open::Draft { written, can_write: true } => {
+                if offset > written.draft.size() {
+                    self.note_mapper(thread, handle)?;
+                }
+                written.draft.write(offset, bytes)
+            }
             Open::Blank(_) => Err(Error::Damaged(Errno::PERM, IN_PLACE)),
             _ => Err(Errno::BADF.into()),
         }
@@ -192,7 +205,12 @@ impl Volume {
                 self.state.lock().handles.insert(handle, open);
                 written.draft.resize(0)
             }
-            (Node::Draft(written), _) => written.draft.resize(size),
+            (Node::Draft(written), opened) => {
+                if let Some((handle, _)) = opened.filter(|_| size > written.draft.size()) {
+                    self.note_mapper(thread, handle)?;
+                }
+                written.draft.resize(size)
+            }
             _ if self.describe(inode, &node).size == size => Ok(()),
             _ => Err(Error::Damaged(Errno::PERM, IN_PLACE)),
         }
@@ -221,6 +239,11 @@ impl Volume {
     /// The last of a handle's descriptors and mappings is gone.
     pub fn release(&self, handle: Handle) {
         self.read_ahead.close(handle);
+        if let Err(error) = self.judge_mappers(handle)
+            && let Ok(Open::Draft { written, .. }) = self.opened(handle)
+        {
+            self.report((written.inode, ""), &error);
+        }
         let state = &mut *self.state.lock();
         let Some(Open::Draft { written, can_write }) = state.handles.remove(&handle) else {
             return;

@@ -10,7 +10,7 @@ use super::listing::Listing;
 use super::unsaved::{Unsaved, Written};
 use super::writers::Flaw;
 use crate::read_ahead::Version;
-use crate::{Handle, Inode};
+use crate::{Followed, Handle, Inode};
 
 pub(super) struct State {
     pub(super) inodes: Inodes,
@@ -22,6 +22,8 @@ pub(super) struct State {
     pub(super) flaw: Option<Flaw>,
     /// The threads that have changed anything, with their processes and those that they descend from.
     pub(super) writers: BTreeSet<u32>,
+    /// The processes that may hold a handle by a mapping alone.
+    pub(super) mappers: BTreeMap<Handle, BTreeMap<u32, Followed>>,
 }
 
 /// What a handle stands for.
@@ -52,6 +54,7 @@ impl State {
             expects_no_object,
             flaw,
             writers,
+            mappers: BTreeMap::new(),
         }
     }
 

@@ -6,7 +6,7 @@ use rustix::io::Errno;
 use rustix::process::Signal;
 
 use super::{Job, Volume};
-use crate::{Error, Fate, Inode, Result, Thread};
+use crate::{Error, Fate, Handle, Inode, Result, Thread};
 
 const READ_ONLY: Error = Error::Refused(
     Errno::ROFS,
@@ -106,6 +106,38 @@ impl Volume {
         }
     }
 
+    /// Notes that `thread` has touched a page of a handle that can write, or left a gap in its file for pages
+    /// to fill. A mapping outlasts its descriptor, and the kernel does not say who ends it.
+    pub(super) fn note_mapper(&self, thread: Thread, handle: Handle) -> Result<()> {
+        let is_noted =
+            |id| self.state.lock().mappers.get(&handle).is_some_and(|it| it.contains_key(&id));
+        if is_noted(thread) {
+            return Ok(());
+        }
+        let processes = &self.job()?.processes;
+        let process = match processes.lineage(thread) {
+            // The kernel's reads ahead can outlast the thread that they are for.
+            Err(error) if is_gone(&error) => None,
+            lineage => lineage.map_err(Error::of_proc)?.first().copied(),
+        };
+        if let Some(process) = process.filter(|it| !is_noted(*it))
+            && let Some(followed) = processes.follow(process).map_err(Error::of_proc)?
+        {
+            self.state.lock().mappers.entry(handle).or_default().insert(process, followed);
+        }
+        Ok(())
+    }
+
+    /// Fails if a handle that is being released has outlasted a mapper that was killed.
+    pub(super) fn judge_mappers(&self, handle: Handle) -> Result<()> {
+        let mappers = self.state.lock().mappers.remove(&handle).unwrap_or_default();
+        mappers.values().try_for_each(|fate| match fate().map_err(Error::of_proc)? {
+            Fate::Sound => Ok(()),
+            Fate::Killed(_) => Err(KILLED),
+            Fate::Hidden => Err(HIDDEN),
+        })
+    }
+
     fn is_writer(&self, thread: Thread) -> Result<bool> {
         let process = self.lineage(thread)?.first().copied();
         Ok(process.is_none_or(|it| self.state.lock().writers.contains(&it)))
@@ -114,4 +146,8 @@ impl Volume {
     fn lineage(&self, thread: Thread) -> Result<Vec<u32>> {
         self.job()?.processes.lineage(thread).map_err(Error::of_proc)
     }
+}
+
+fn is_gone(error: &std::io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::NOENT | Errno::SRCH))
 }
