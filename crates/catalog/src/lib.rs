@@ -23,6 +23,7 @@ mod standing;
 mod timers;
 pub mod transport;
 mod upgrade;
+mod wall_clock;
 
 pub use client::audit_fence::Holders;
 pub use client::backup::{
@@ -63,5 +64,6 @@ pub use moves::mover::Step;
 pub use sample::Sample;
 pub use standing::{OVERRIDE, trouble_of};
 pub use upgrade::check_upgrade;
+pub use wall_clock::{Readings, WallClock};
 
 type Result<T, E = Error> = std::result::Result<T, E>;

@@ -1,5 +1,5 @@
 //! The dates that the gateway gives: its wall clock's, but for those that the cluster map skips.
-//! If that clock is behind the storage nodes', it gives theirs, since the catalog refuses old dates.
+//! If that clock is behind the storage nodes' or ahead of them, it gives theirs, so one machine decides no date.
 //!
 //! A client dates its idempotency keys by the time in its connection's welcome, and counts on from
 //! there. So when the gateway's dates jump, it has its clients connect again (O-2). Otherwise their
@@ -27,15 +27,15 @@ pub(crate) fn date_ms(gateway: &Gateway) -> u64 {
     gateway.maps.borrow().date_ms(wall_ms(gateway))
 }
 
-/// Its own clock's time, or the storage nodes' if that is well ahead.
+/// Its own clock's time, or the storage nodes' if they agree on another.
 pub(crate) fn wall_ms(gateway: &Gateway) -> u64 {
-    now_ms().max(least_ms(gateway))
+    gateway.catalog.wall_clock().now_ms()
 }
 
 /// A date in Unix seconds, such that what had expired by then may be forgotten. It is a day behind both this
 /// gateway's clock and the storage nodes', for the sake of other gateways, whose clocks may be slow.
 pub(crate) fn long_past(gateway: &Gateway) -> u64 {
-    (now_ms().min(gateway.standing.others_date_ms()) / 1000).saturating_sub(86_400)
+    (now_ms().min(gateway.catalog.wall_clock().least_ms()) / 1000).saturating_sub(86_400)
 }
 
 /// Fails if the token has expired by the storage nodes' clocks.
@@ -49,7 +49,7 @@ pub(crate) fn check_unexpired(gateway: &Gateway, claims: &Claims) -> Result<(), 
 
 /// The date by the storage nodes' clocks, at the least.
 fn least_ms(gateway: &Gateway) -> u64 {
-    gateway.standing.others_date_ms().saturating_sub(TOLERANCE_MS)
+    gateway.catalog.wall_clock().least_ms().saturating_sub(TOLERANCE_MS)
 }
 
 /// The date, as of one instant.

@@ -69,13 +69,16 @@ fn write_with_clocks_ahead(lab: &Lab, lead_ms: i64, write: impl Fn(&User)) -> Us
         let metric = "keelhaul_keeper_purged_records_total";
         lab.names("keeper").iter().map(|keeper| lab.metric(keeper, metric)).sum()
     };
-    skew_all(lab, &["gateway", "catalog", "keeper"], lead_ms);
+    // The storage nodes first, since a gateway asks them for the time when its own jumps.
+    let roles = ["storage", "gateway", "catalog", "keeper"];
+    skew_all(lab, &roles, lead_ms);
     let user = User::of(lab);
+    wait_until("its keys are from the future", || key_lead_ms(&user) > lead_ms / 2);
     wait_until("keys from the future have expired", || {
         write(&user);
         purged() > 10.0
     });
-    skew_all(lab, &["gateway", "catalog", "keeper"], 0);
+    skew_all(lab, &roles, 0);
     user
 }
 
@@ -136,8 +139,8 @@ fn p3_g_writes_go_on_when_the_dates_of_clocks_that_were_ahead_really_come() {
 fn o_2_a_client_that_met_a_wrong_clock_can_write_once_it_is_put_right() {
     for error_ms in [TWO_HOURS_MS, -TWO_HOURS_MS] {
         Lab::run(small(1), |lab| {
-            // A gateway that is behind goes by the storage nodes.
-            let roles = if error_ms < 0 { &["gateway", "storage"][..] } else { &["gateway"] };
+            // A gateway that is wrong alone goes by the storage nodes.
+            let roles = &["storage", "gateway"];
             lab.kill("gateway-0");
             skew_all(lab, roles, error_ms);
             lab.start_node("gateway-0");
@@ -159,9 +162,11 @@ fn o_137_an_undo_refuses_a_time_on_which_a_gateway_and_a_shard_disagree() {
         let (user, url) = (User::of(lab), format!("kh://{BUCKET}"));
         lab.run(&["bucket", "set", &url, "--keep-old=30d"]);
         user.put("name", &"draft".into(), TIMEOUT).unwrap();
-        skew_all(lab, &["gateway"], 600_000);
+        skew_all(lab, &["storage", "gateway"], 600_000);
+        wait_until("the gateway is ahead", || key_lead_ms(&user) > 300_000);
         user.put("name", &"good".into(), TIMEOUT).unwrap();
-        skew_all(lab, &["gateway"], 0);
+        skew_all(lab, &["storage", "gateway"], 0);
+        wait_for_right_dates(lab, &user);
         let undo = lab.command().args(["undo", "-r", &url, "--since=1ms"]).output().unwrap();
         assert!(String::from_utf8(undo.stderr).unwrap().contains("clocks"));
         assert!(user.holds("name", &"good".into()));
@@ -252,6 +257,26 @@ fn o_2_a_gateway_whose_clock_is_behind_gives_no_old_dates() {
 }
 
 #[test]
+fn o_2_a_gateway_whose_clock_is_wrong_dates_everything_by_the_storage_nodes() {
+    Lab::run(small(1), |lab| {
+        let User { client, runtime, .. } = &User::of(lab);
+        for skew_ms in [20_000, -20_000, TWO_HOURS_MS] {
+            skew_all(lab, &["gateway"], skew_ms);
+            client.drop_connections();
+            let before_ms = now_ms();
+            let dates = runtime.block_on(async {
+                let put = client.put(BUCKET, "name", Bytes::new(), Default::default()).await;
+                let page = client.list_versions_page(BUCKET, &Default::default()).await;
+                // A front counts a retention and a URL's life by the last, and an undo its start by the page's.
+                [put.unwrap().modified_ms, page.unwrap().time_ms, client.wall_ms().await.unwrap()]
+            });
+            let right = before_ms - 5000..now_ms() + 5000;
+            assert!(dates.iter().all(|it| right.contains(it)), "{dates:?} are not in {right:?}");
+        }
+    });
+}
+
+#[test]
 fn o_184_a_gateway_that_returns_with_a_slow_clock_does_not_cut_a_gap_short() {
     Lab::run(small(1), |lab| {
         let bucket = format!("kh://{BUCKET}");
@@ -261,7 +286,7 @@ fn o_184_a_gateway_that_returns_with_a_slow_clock_does_not_cut_a_gap_short() {
         wait_until("it has a batch", || !lab.run(&["ls", "-r", "kh://audit"]).is_empty());
         lab.kill("gateway-0");
         let crashed = SystemTime::now();
-        // A gateway lets its clock be a second behind the storage nodes'.
+        // A gateway knows the storage nodes' time only to within a round trip.
         wait_until("the gap is longer", || crashed.elapsed().is_ok_and(|it| it.as_secs() >= 2));
         lab.skew_clock("gateway-0", -240_000);
         lab.start_node("gateway-0");

@@ -275,18 +275,19 @@ async fn o_131_a_version_that_is_current_again_answers_only_to_its_own_numbers()
 /// A slow commit leaves the same doubt as a wrong clock.
 #[test]
 fn o_137_a_doubtful_date_stops_an_undo_only_where_it_decides() {
-    keelhaul_lab::Lab::run(Cluster::builder().gateways(2).storage(3).catalog_shards(1), |lab| {
+    keelhaul_lab::Lab::run(Cluster::builder().gateways(1).storage(3).catalog_shards(1), |lab| {
         tokio::runtime::Runtime::new().unwrap().block_on(async {
-            let [right, ahead] =
-                ["gateway-0", "gateway-1"].map(|it| keelhaul_lab::farm::client_at(lab, it));
-            lab.skew_clock("gateway-1", 120_000);
+            let right = keelhaul_lab::farm::client_at(lab, "gateway-0");
+            let skew_shard = |ms| lab.names("catalog").iter().for_each(|it| lab.skew_clock(it, ms));
             right.create_bucket(BUCKET).await.unwrap();
             right.set_versioning(BUCKET, |it| it.keep_ms = Versioning::FOREVER).await.unwrap();
             let put = async |client: &Client, name| {
                 client.put(BUCKET, name, Bytes::new(), Default::default()).await.unwrap()
             };
             put(&right, "film").await;
-            put(&ahead, "log").await;
+            skew_shard(120_000);
+            put(&right, "log").await;
+            skew_shard(0);
             let then = moment().await;
             put(&right, "film").await;
             assert!(matches!(undo(&right, under("", then)).await[..], [UndoOutcome::Restored(_)]));

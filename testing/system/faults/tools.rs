@@ -52,9 +52,13 @@ fn clocks(lab: &Lab) {
         humantime::parse_rfc3339(stat["modified"].as_str().expect("a field")).expect("a time")
     };
     let before = modified();
-    lab.skew_clock("gateway-0", 3_600_000);
-    assert!(modified() >= before + Duration::from_secs(3600));
-    lab.skew_clock("gateway-0", 0);
+    // A gateway goes by the storage nodes' clocks.
+    let nodes = [lab.names("storage"), lab.names("gateway")].concat();
+    nodes.iter().for_each(|node| lab.skew_clock(node, 3_600_000));
+    let is_ahead = || modified() >= before + Duration::from_secs(3600);
+    keelhaul_lab::wait_until("dates are an hour ahead", is_ahead);
+    nodes.iter().for_each(|node| lab.skew_clock(node, 0));
+    keelhaul_lab::wait_until("they are right again", || !is_ahead());
 }
 
 fn disks(lab: &Lab) {

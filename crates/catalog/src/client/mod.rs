@@ -132,6 +132,11 @@ impl Catalog {
         revocation::is_any_after(&self.router, revoked_in, Instant::now() + timeout).await
     }
 
+    /// The clock by which it dates changes.
+    pub fn wall_clock(&self) -> &crate::WallClock {
+        &self.router.maps.wall_clock
+    }
+
     /// Exports how long the shards take, and how often they do not answer.
     pub fn register(&self, registry: &mut prometheus_client::registry::Registry) {
         self.router.maps.cluster.register(registry);

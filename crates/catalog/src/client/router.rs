@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::revocation::{self, Author};
 use crate::evaluate::Clock;
-use crate::format::commands::{Action, Swap};
+use crate::format::commands::{Action, Command, Swap};
 use crate::format::guard::{Departure, Guard};
 use crate::format::keys::{NamePosition, Space};
 use crate::format::replies::Reply;
@@ -167,7 +167,7 @@ impl Router {
         retry: &mut Retry,
     ) -> Result<Option<Reply>> {
         let range = self.locate(place, retry).await?;
-        let command = &mut range.command(action);
+        let command = &mut self.command(&range, action);
         match range.shard.with(self.proof).try_execute(self, command, retry).await? {
             Some(Reply::BehindRevocation(fence)) => {
                 Box::pin(revocation::meet(&self.maps, fence, retry)).await?;
@@ -181,6 +181,11 @@ impl Router {
         Ok(None)
     }
 
+    fn command(&self, range: &Range, action: Action) -> Command {
+        let command = range.command(action);
+        Command { sent_ms: self.maps.wall_clock.correct(command.sent_ms), ..command }
+    }
+
     /// Makes a compare-and-swap of the root's own records, as [`Shard::swap`](crate::shard::Shard::swap) does.
     pub(crate) async fn swap(&self, swap: Swap, retry: &mut Retry) -> Result<bool> {
         self.execute(Destination::Root, Action::Swap(swap), retry).await?.is_done()
@@ -189,7 +194,7 @@ impl Router {
     /// Runs a command that rests on a scan of `range`. Fails with [`Error::Conflict`] if that has
     /// since been split, moved or restored from a backup.
     pub(crate) async fn execute_in(&self, range: &Range, action: Action) -> Result<Reply> {
-        let (command, retry) = (range.command(action), &mut self.retry());
+        let (command, retry) = (self.command(range, action), &mut self.retry());
         let mut wait = MoveWait::default();
         loop {
             match range.shard.execute(self, command.clone(), retry).await? {

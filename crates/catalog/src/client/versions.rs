@@ -2,11 +2,11 @@
 
 use std::iter::repeat;
 
+use keelhaul_model::Version;
 use keelhaul_model::limits::ALIASES;
 use keelhaul_model::object::{
     Condition, Edit, ListVersions, ObjectInfo, Retention, VersionEntry, VersionPage, VersionRemoved,
 };
-use keelhaul_model::{Version, now_ms};
 use prost::Message;
 
 use super::history::History;
@@ -194,7 +194,7 @@ impl Objects<'_> {
 
     /// One page of the versions in a tenant's bucket (O-133).
     pub async fn list_versions(self, tenant: &str, request: &ListVersions) -> Result<VersionPage> {
-        let (buckets, time_ms) = (self.0.buckets(), now_ms());
+        let (buckets, time_ms) = (self.0.buckets(), self.0.wall_clock().now_ms());
         let (list, retry) = (request.list.clone().unwrap_or_default(), &mut buckets.router.retry());
         let bucket = buckets.resolve(BucketName { tenant, name: &list.bucket }, retry).await?;
         let (from, below) = start_of(request)?;

@@ -4,11 +4,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use keelhaul_model::PartSet;
 use keelhaul_model::checksum::BodySum;
 use keelhaul_model::chunk::{Layout, Owner};
 use keelhaul_model::limits::FIRST_QUESTION;
 use keelhaul_model::object::{Edit, Metadata, ObjectInfo, Tag, Written};
-use keelhaul_model::{PartSet, now_ms};
 use prost::Message;
 
 use super::audit_fence::{Claims, Holders, Naming, Unasked};
@@ -224,7 +224,8 @@ impl Write {
     /// How long ago a library made the key. An application's key has no age.
     pub fn key_age(&self) -> Duration {
         let key = self.intent().key;
-        let age_ms = if key.is_dated() { now_ms().saturating_sub(key.issued_ms) } else { 0 };
+        let now_ms = self.0.catalog.wall_clock().now_ms();
+        let age_ms = if key.is_dated() { now_ms.saturating_sub(key.issued_ms) } else { 0 };
         Duration::from_millis(age_ms)
     }
 

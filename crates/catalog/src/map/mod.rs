@@ -32,7 +32,7 @@ use crate::shard::Shard;
 use crate::shard::retry::Retry;
 use crate::timers::SILENT_AFTER;
 use crate::transport::{CROWDED, MemberStatus, Proof, Query, ShardSet};
-use crate::{Error, Result, format};
+use crate::{Error, Result, WallClock, format};
 
 /// How many changes are kept. A node that is further behind reads the whole map.
 const DELTAS: u64 = 64;
@@ -80,6 +80,7 @@ pub(crate) struct Maps {
     /// Of all the callers that find a move stranded, one finishes it.
     pub(crate) handing_over: Mutex<()>,
     pub(crate) waiting_room: Arc<Semaphore>,
+    pub(crate) wall_clock: WallClock,
     routes: RwLock<Option<Arc<Routes>>>,
     /// Its epoch is 0 until a map has been read.
     latest: watch::Sender<Arc<ClusterMap>>,
@@ -99,6 +100,7 @@ impl Maps {
             met_revocation,
             handing_over,
             waiting_room: Arc::new(Semaphore::new(WAITING_CALLS)),
+            wall_clock: WallClock::new(),
             routes,
             latest,
             fetching,

@@ -23,7 +23,7 @@ use keelhaul_mux::{Probe, await_peer};
 use keelhaul_queue::RequestContext;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use self::state::{Answer, Lease, Moment, Peer, Share, State, Verdict, View};
 use crate::state::Gateway;
@@ -34,8 +34,6 @@ const REPLACED: &str =
 
 pub(crate) struct Standing {
     state: watch::Sender<State>,
-    /// The wall clocks of half of the storage domains had all reached this date by then.
-    others_date: Mutex<(u64, Instant)>,
     /// Whether clients have been told that it is cut off, and their connections.
     audience: Mutex<(bool, Vec<Probe>)>,
 }
@@ -45,7 +43,6 @@ impl Standing {
     pub(crate) fn new(name: &str, map: &ClusterMap) -> Self {
         Self {
             state: watch::Sender::new(State::new(Moment::now(), view_of(name, map))),
-            others_date: Mutex::new((0, Instant::now())),
             audience: Mutex::default(),
         }
     }
@@ -86,12 +83,6 @@ impl Standing {
         let (is_cut_off, connections) = &mut *self.audience.lock();
         connection.set_cut_off(*is_cut_off);
         connections.push(connection);
-    }
-
-    /// A date that has surely come, unless half of the storage domains have fast clocks.
-    pub(crate) fn others_date_ms(&self) -> u64 {
-        let (date_ms, at) = *self.others_date.lock();
-        date_ms.saturating_add(at.elapsed().as_millis() as u64)
     }
 
     /// Asks the storage nodes for the time before the first client does, but waits only a moment.
@@ -166,9 +157,7 @@ impl Standing {
         let wanted = self.state.borrow().wanted(Peer::Storage, asked).map(share).max();
         let Some(wanted) = wanted else { return };
         let tally = storage::ask(&for_questions(gateway), &map, wanted).await;
-        // The silence of a domain must not give the date to one whose clock is slow.
-        let date_ms = self.others_date_ms().clamp(*tally.dates_ms.start(), *tally.dates_ms.end());
-        *self.others_date.lock() = (date_ms, Instant::now());
+        gateway.catalog.wall_clock().set(tally.asked, tally.clocks);
         self.update(gateway, |state| {
             if tally.is_map_stale {
                 state.hear_of_revocation_after(map.policy.revoked_in);

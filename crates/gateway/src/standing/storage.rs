@@ -6,6 +6,7 @@ use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use futures::{StreamExt, stream};
+use keelhaul_catalog::Readings;
 use keelhaul_chunks::StorageClient;
 use keelhaul_model::ErrorKind;
 use keelhaul_model::cluster::{ClusterMap, StorageNode};
@@ -20,13 +21,14 @@ pub(super) struct Tally {
     pub(super) share: Share,
     /// Some node knows of a later revocation than the map has.
     pub(super) is_map_stale: bool,
-    /// See [`agreed_dates`].
-    pub(super) dates_ms: RangeInclusive<u64>,
+    /// What their clocks showed when they were `asked`. See [`agreed_dates`].
+    pub(super) clocks: Readings,
+    pub(super) asked: Instant,
 }
 
 /// It waits only a moment for more than the `wanted` share.
 pub(super) async fn ask(storage: &StorageClient, map: &ClusterMap, wanted: Share) -> Tally {
-    let all = in_turns(serving_nodes(map));
+    let (all, asked) = (in_turns(serving_nodes(map)), Instant::now());
     let vouch = |at: usize| {
         let id = all[at].id;
         async move { (at, storage.vouch(id, map.policy.revoked_in).await) }
@@ -41,7 +43,8 @@ pub(super) async fn ask(storage: &StorageClient, map: &ClusterMap, wanted: Share
         match answer {
             Ok(date_ms) => {
                 heard.add(all[at]);
-                dates.push((&*all[at].domain, date_ms));
+                let took_ms = asked.elapsed().as_millis() as u64;
+                dates.push((&*all[at].domain, date_ms.saturating_sub(took_ms)..=date_ms));
             }
             Err(error) => is_map_stale |= error.kind == ErrorKind::StaleEpoch,
         }
@@ -50,8 +53,8 @@ pub(super) async fn ask(storage: &StorageClient, map: &ClusterMap, wanted: Share
             deadline = Instant::now() + CHECK_EVERY / 2;
         }
     }
-    let dates_ms = agreed_dates(dates.into_iter(), whole.domains());
-    Tally { share: share(&heard, &whole), is_map_stale, dates_ms }
+    let clocks = agreed_dates(&dates, whole.domains());
+    Tally { share: share(&heard, &whole), is_map_stale, clocks, asked }
 }
 
 /// The order in which to ask: a node of each domain in turn, so that a large cluster's half is soon heard.
@@ -65,23 +68,29 @@ fn in_turns(nodes: Vec<&StorageNode>) -> Vec<&StorageNode> {
     nodes.into_iter().map(|it| it.1).collect()
 }
 
-/// What the latest date can be that half of the `domains` have reached, whatever the silent ones would say.
-/// One machine's clock does not decide it, unless there is no other domain.
-fn agreed_dates<'a>(
-    dates: impl Iterator<Item = (&'a str, u64)>,
-    domains: usize,
-) -> RangeInclusive<u64> {
-    let mut of_domains = BTreeMap::new();
-    for (domain, date_ms) in dates {
-        let earliest_ms = of_domains.entry(domain).or_insert(date_ms);
-        *earliest_ms = date_ms.min(*earliest_ms);
+/// What the latest date can be that half of the `domains` have reached, and the earliest that most have not
+/// passed, whatever the silent ones would say. One machine's clock decides neither, unless there is no other domain.
+fn agreed_dates(dates: &[(&str, RangeInclusive<u64>)], domains: usize) -> Readings {
+    // The date of the domain that is so many places from the earliest. `pick` chooses among a domain's nodes.
+    let of_rank = |rank: usize, pick: fn(u64, u64) -> u64| {
+        let in_order = |end: fn(&RangeInclusive<u64>) -> &u64, of_silent: u64| {
+            let mut of_domains = BTreeMap::new();
+            for (domain, range) in dates {
+                let date_ms = of_domains.entry(domain).or_insert(*end(range));
+                *date_ms = pick(*date_ms, *end(range));
+            }
+            let mut all = Vec::from_iter(of_domains.into_values());
+            all.resize(domains, of_silent);
+            all.sort_unstable();
+            all.get(rank).copied().unwrap_or(of_silent)
+        };
+        in_order(RangeInclusive::start, 0)..=in_order(RangeInclusive::end, u64::MAX)
+    };
+    let half = domains.div_ceil(2).max(domains.min(2));
+    Readings {
+        least_ms: of_rank(domains - half, u64::min),
+        most_ms: of_rank(domains / 2, u64::max),
     }
-    let mut reached = Vec::from_iter(of_domains.into_values());
-    reached.sort_unstable();
-    let (half, silent) =
-        (domains.div_ceil(2).max(domains.min(2)), domains.saturating_sub(reached.len()));
-    let reached_by = |count: usize| reached.iter().nth_back(count.checked_sub(1)?).copied();
-    reached_by(half).unwrap_or(0)..=reached_by(half.saturating_sub(silent)).unwrap_or(u64::MAX)
 }
 
 #[cfg(test)]
@@ -100,9 +109,26 @@ mod tests {
         assert_eq!(String::from_iter(order.iter().map(|it| &*it.domain)), "abcacab");
     }
 
+    fn exactly(dates: &[(&str, u64)], domains: usize) -> Readings {
+        agreed_dates(&Vec::from_iter(dates.iter().map(|it| (it.0, it.1..=it.1))), domains)
+    }
+
+    #[test]
+    fn the_clock_of_one_domain_holds_no_gateway_back() {
+        let most = |dates: &[(&str, u64)], domains| exactly(dates, domains).most_ms;
+        assert_eq!(most(&[("a", 10), ("a", 10)], 3), 0..=u64::MAX);
+        assert_eq!(most(&[("a", 10), ("b", 50)], 3), 10..=50);
+        assert_eq!(most(&[("a", 10), ("b", 50)], 2), 50..=50);
+        assert_eq!(most(&[("a", 10), ("b", 10), ("c", 50), ("d", 50)], 4), 50..=50);
+        for wrong in [10, 90] {
+            assert_eq!(most(&[("a", wrong), ("a", wrong), ("b", 50), ("c", 50)], 3), 50..=50);
+        }
+        assert_eq!(most(&[("a", 50), ("a", 10)], 1), 50..=50);
+    }
+
     #[test]
     fn the_clock_of_one_domain_decides_no_date() {
-        let agreed = |dates: &[(&str, u64)], domains| agreed_dates(dates.iter().copied(), domains);
+        let agreed = |dates: &[(&str, u64)], domains| exactly(dates, domains).least_ms;
         assert_eq!(agreed(&[("a", 90), ("a", 90)], 3), 0..=u64::MAX);
         assert_eq!(agreed(&[("a", 90), ("a", 90), ("b", 50)], 3), 50..=90);
         for wrong in [10, 90] {
