@@ -2,7 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::process::Command;
 use std::sync::Arc;
@@ -11,10 +11,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::join_all;
-use keelhaul_client::{Client, Config, ErrorKind, WatchFrom};
+use keelhaul_client::{Client, Config, ErrorKind, SetOptions, TAGS_ATTRIBUTE, WatchFrom};
 use keelhaul_lab::{Builder, Cluster, Job, StartJob, eventually};
 use keelhaul_model::mirror::Place;
 use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
@@ -79,6 +80,13 @@ impl Scene {
             }
         });
         Self { cluster, client, receiver, address }
+    }
+
+    /// The name and the kind of each event that has been taken, in order of name.
+    fn events(&self) -> Vec<String> {
+        let show = |it: &Value| format!("{} {}", it["keelhaul"]["name"], it["eventName"]);
+        let taken = self.receiver.taken.lock();
+        Vec::from_iter(BTreeSet::from_iter(taken.iter().map(|it| show(it).replace('"', ""))))
     }
 
     fn command(&self, options: &[&str]) -> Command {
@@ -225,6 +233,7 @@ async fn it_catches_up_by_a_list_once_its_cursor_has_expired() {
     scene.await_place().await;
     let taken = scene.taken();
     assert!(names.iter().zip(versions).all(|(name, version)| taken[name].contains(&version)));
+    assert!(scene.events().contains(&"in/ EventsLost".into()), "the receiver is not told");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -241,4 +250,58 @@ async fn a_notifier_that_cannot_begin_says_why() {
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains(reason), "{line}: {said}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_change_of_tags_is_no_new_object_and_a_change_of_metadata_is() {
+    let scene = Scene::new(Cluster::builder()).await;
+    let _notifier = scene.start(&[]).await;
+    let set = async |name: &str, in_place| {
+        let attributes = [(name.into(), "done".into())].into_iter().collect();
+        let options = SetOptions { attributes, in_place, ..SetOptions::default() };
+        scene.client.set(BUCKET, "in/a", options).await.unwrap().version
+    };
+    let put = scene.put("in/a").await;
+    set(TAGS_ATTRIBUTE, true).await;
+    let copy = set("state", false).await;
+    scene.await_place().await;
+    assert_eq!(scene.taken()["in/a"], [put, copy]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_106_a_removed_buckets_last_events_arrive_and_then_those_of_the_next() {
+    let scene = Scene::new(Cluster::builder()).await;
+    let notifier = scene.start(&[]).await;
+    let signal = |it| kill_process(Pid::from_child(&notifier), it).unwrap();
+    let has_come = async |event: &str| {
+        eventually(event, async || scene.events().contains(&event.into())).await;
+    };
+    // More than one page, of which it has read none when the bucket goes.
+    signal(Signal::STOP);
+    join_all((0..600).map(async |it| scene.put(&format!("in/{it}")).await)).await;
+    scene.cluster.run(&["rm", "-r", "kh://masters/"]);
+    scene.cluster.run(&["rb", "kh://masters"]);
+    signal(Signal::CONT);
+    eventually("all have come", async || scene.events().len() == 1200).await;
+
+    scene.cluster.run(&["mb", "kh://masters", "--feed"]);
+    scene.put("in/new").await;
+    has_come("in/new ObjectCreated:Put").await;
+    eventually("it has a place again", async || scene.place().await.is_some()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn notifiers_that_differ_share_no_place_but_one_may_follow_the_other() {
+    let scene = Scene::new(Cluster::builder()).await;
+    let first = scene.start(&["--include=*.mov"]).await;
+    // Either may give way, if the first is held up for seconds.
+    let mut both = [first, scene.command(&["--include=*.srt"]).job()];
+    let has_ended = |it: &mut Job| it.try_wait().unwrap().is_some_and(|it| it.code() == Some(1));
+    keelhaul_lab::wait_until("one is refused", || both.iter_mut().any(has_ended));
+    drop(both);
+
+    scene.put("in/a.txt").await;
+    let _third = scene.start(&[]).await;
+    scene.await_place().await;
+    assert_eq!(scene.events(), ["in/a.txt ObjectCreated:Put"]);
 }

@@ -101,6 +101,7 @@ pub use options::{
     BucketOptions, Condition, CopyOptions, DeleteOptions, FollowOptions, GetOptions, ListOptions,
     PutOptions, Range, new_alias,
 };
+pub use probe::NameState;
 pub use proxied::Proxied;
 pub use settings::{BucketSettings, LifecycleRule, RevokedUrl, UrlCursor, Versioning};
 pub use source::{FileChanged, FileSource, Pages, ReaderSource, Source};

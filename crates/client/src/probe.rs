@@ -7,6 +7,19 @@ use crate::operation::Operation;
 use crate::requests::Reply;
 use crate::{Client, Condition, Key, ObjectInfo, Result};
 
+/// All that a probe shows of a name.
+#[derive(Clone, Debug)]
+pub struct NameState {
+    /// Its object, if it has one.
+    pub object: Option<ObjectInfo>,
+    /// It holds until the name is written.
+    pub unchanged: Condition,
+    /// A write on that condition would follow this version.
+    pub last: u64,
+    /// The object was written or tagged after this number was [drawn](Client::draw_undo_number), and before any higher one.
+    pub undo_number: u64,
+}
+
 impl Client {
     /// Gives a name's object if it has one, and a condition that no longer holds once the name has
     /// been written (O-108). Unlike [`Condition::Absent`], that notices a put and then a delete.
@@ -22,6 +35,11 @@ impl Client {
         bucket: &str,
         name: &str,
     ) -> Result<(Option<ObjectInfo>, Condition, u64)> {
+        self.name_state(bucket, name).await.map(|it| (it.object, it.unchanged, it.last))
+    }
+
+    /// The same, in full.
+    pub async fn name_state(&self, bucket: &str, name: &str) -> Result<NameState> {
         let request =
             |_| Request::Probe(Probe { bucket: bucket.into(), name: name.into(), key: None });
         let version = |it: &Probed| Some(it.object.as_ref()?.version);
@@ -29,7 +47,7 @@ impl Client {
         let absent = Condition::AbsentSince(probed.absent_since);
         let unchanged = version(&probed).map_or(absent, Condition::Version);
         let last = version(&probed).unwrap_or(probed.absent_since.wrapping_sub(probed.raised_by));
-        Ok((probed.object, unchanged, last))
+        Ok(NameState { object: probed.object, unchanged, last, undo_number: probed.undo_number })
     }
 
     /// What a write of this name with `key` has saved, with its tag, if the key is still remembered (O-109).

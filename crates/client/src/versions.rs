@@ -160,6 +160,13 @@ impl Client {
         self.version_page(bucket, options, false).await
     }
 
+    /// Gives a number that tells what is written to the bucket after this call from what was there before it,
+    /// with no clock: only the later versions have an `undo_number` that is as high (O-137).
+    pub async fn draw_undo_number(&self, bucket: &str) -> Result<u64> {
+        let options = VersionOptions { limit: 1, ..VersionOptions::default() };
+        Ok(self.version_page(bucket, &options, true).await?.undo_number)
+    }
+
     async fn version_page(
         &self,
         bucket: &str,

@@ -4,8 +4,8 @@
 //! not changed since. So of two writes that succeed, the later one has read the source later.
 
 use keelhaul_client::{
-    ChangeKind, Client, CompleteOptions, Condition, DeleteOptions, ErrorKind, Metadata, ObjectInfo,
-    ObjectSource, PutOptions, SetOptions, Tag,
+    ChangeKind, Client, CompleteOptions, Condition, DeleteOptions, ErrorKind, Metadata, NameState,
+    ObjectInfo, ObjectSource, PutOptions, SetOptions, Tag,
 };
 use keelhaul_model::limits::SMALL_BYTES;
 use tokio::time::Instant;
@@ -40,6 +40,7 @@ pub(crate) struct Copier {
     pub(crate) dest_origins: Vec<u64>,
     /// As in the place.
     pub(crate) adopted_ms: u64,
+    pub(crate) adopted_below: u64,
     /// The version that a recovery gave the destination's objects, unless they have all been read since.
     pub(crate) unread_version: Option<u64>,
     /// Any copy may have lost its bytes.
@@ -59,6 +60,7 @@ struct Seen {
     unchanged: Condition,
     /// Its next version follows this one.
     last: u64,
+    undo_number: u64,
 }
 
 async fn probe(
@@ -66,8 +68,9 @@ async fn probe(
     bucket: &str,
     name: &str,
 ) -> keelhaul_client::Result<(Option<ObjectInfo>, Seen)> {
-    let (found, unchanged, last) = client.probe_with_version(bucket, name).await?;
-    Ok((found, Seen { unchanged, last }))
+    let NameState { object, unchanged, last, undo_number } =
+        client.name_state(bucket, name).await?;
+    Ok((object, Seen { unchanged, last, undo_number }))
 }
 
 impl Copier {
@@ -153,10 +156,11 @@ impl Copier {
         if let Some(found) = &found
             && wanted.as_ref().map_or(self.route.deletes, |it| content(it) != content(found))
         {
-            self.account_for(pair, found, version).await?;
+            self.account_for(pair, (found, seen), version).await?;
         }
         match (wanted, found) {
-            (None, found) if self.route.deletes && (found.is_some() || must_fence) => {
+            // A rival that sends a copy again, after a delete at the destination, has no put in the source's feed.
+            (None, found) if self.route.deletes && (found.is_some() || rivals != Rivals::None) => {
                 self.await_clearance(pair, known).await?;
                 self.delete(pair, seen).await
             }
@@ -211,9 +215,18 @@ impl Copier {
     }
 
     /// Fails unless `found` may be replaced by this version of the source's, or with `None`, removed.
-    async fn account_for(&self, pair: &Pair, found: &ObjectInfo, by: Option<u64>) -> Result<()> {
-        if found.modified_ms <= self.adopted_ms {
+    async fn account_for(
+        &self,
+        pair: &Pair,
+        (found, seen): (&ObjectInfo, Seen),
+        by: Option<u64>,
+    ) -> Result<()> {
+        // The date speaks for the time after a recovery, when the destination gives no numbers.
+        if seen.undo_number < self.adopted_below && found.modified_ms <= self.adopted_ms {
             return Ok(());
+        } else if found.past.as_ref().is_some_and(|it| !it.absences.is_empty()) {
+            // Someone has put it back, by removing the version or the delete marker that had replaced it.
+            return Err(Error::NotACopy);
         }
         let original = self.marks(pair).original_of(found).ok_or(Error::NotACopy)?;
         let is_later = match by {

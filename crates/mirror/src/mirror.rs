@@ -126,6 +126,7 @@ impl Mirror {
                 source_origin: place.source_origin,
                 dest_origins: place.dest_origins(),
                 adopted_ms: place.adopted_ms(),
+                adopted_below: place.adopted_below.unwrap_or(u64::MAX),
                 has_losses: place.dest_losses > 0,
                 unread_version: Some(place.dest_origin).filter(|it| *it != place.read_origin),
             });

@@ -97,7 +97,7 @@ impl Start<'_> {
             let reason = reason.unwrap_or("anything may have changed at the destination");
             let is_first = lacks_deletes || place.complete_ms.is_none();
             place.compared_to = Some(String::new());
-            place.dest_cursor = self.prepare_comparison(is_first, reason).await?;
+            self.prepare_comparison(&mut place, is_first, reason).await?;
         } else {
             tracing::info!(%source, %dest, "going on from the saved place");
         }
@@ -113,7 +113,7 @@ impl Start<'_> {
         reason: &str,
     ) -> Result<Option<Place>> {
         place.cursor = self.cursor_from_now().await?;
-        place.dest_cursor = self.prepare_comparison(is_first, reason).await?;
+        self.prepare_comparison(&mut place, is_first, reason).await?;
         // Whoever takes over must read the changes to what this mirror is about to copy.
         row.begin(place.clone()).await?;
         Ok(Some(place))
@@ -133,6 +133,7 @@ impl Start<'_> {
             former_origins: own.map(Place::dest_origins).unwrap_or_default(),
             id: rand::random(),
             adopted_ms: adopted_ms.or(Some(self.dest.date_ms().await.map_err(Error::Dest)?)),
+            adopted_below: own.and_then(|it| it.adopted_below),
             ..Place::default()
         })
     }
@@ -180,10 +181,15 @@ impl Start<'_> {
         cursor_in(self.source, &self.route.source).await.map_err(Error::of_feed)
     }
 
-    /// Gives the cursor from which to follow the destination.
+    /// Gives `place` the cursor from which to follow the destination.
     ///
     /// A source that is empty before the first copy, or the first with deletes, has probably been misnamed.
-    async fn prepare_comparison(&self, is_first: bool, reason: &str) -> Result<String> {
+    async fn prepare_comparison(
+        &self,
+        place: &mut Place,
+        is_first: bool,
+        reason: &str,
+    ) -> Result<()> {
         let Route { source, dest, deletes, .. } = self.route;
         if is_first
             && names::list(self.source, source, "", Error::Source).try_next().await?.is_none()
@@ -201,18 +207,22 @@ impl Start<'_> {
         tracing::info!(%source, %dest, reason, "comparing every name");
         // A comparison cannot fence the names that neither side has, and another mirror may yet write one.
         self.dest.raise_absences(&dest.bucket).await.map_err(Error::Dest)?;
-        loop {
+        // Each time, since a recovery has the destination's ranges forget the last number.
+        let number = self.dest.draw_undo_number(&dest.bucket).await.map_err(Error::Dest)?;
+        place.adopted_below.get_or_insert(number);
+        place.dest_cursor = loop {
             match cursor_in(self.dest, dest).await {
                 Err(error) if error.kind() != ErrorKind::NoFeed => return Err(Error::Dest(error)),
-                Err(_) if self.is_once => return Ok(String::new()),
+                Err(_) if self.is_once => break String::new(),
                 Err(_) => match self.dest.add_feed(&dest.bucket).await {
                     // What has changed the settings may be an attempt whose answer was lost.
                     Err(error) if error.cause_kind() == ErrorKind::ConditionFailed => {}
                     added => added.map_err(Error::Dest)?,
                 },
-                Ok(cursor) => return Ok(cursor),
+                Ok(cursor) => break cursor,
             }
-        }
+        };
+        Ok(())
     }
 }
 

@@ -78,6 +78,12 @@ pub struct Place {
     /// A digest of which objects those `dest_losses` were.
     #[prost(uint64, tag = "17")]
     pub lost_names: u64,
+    /// An object is adopted only if its `undo_number` is below this too, whatever its date.
+    #[prost(uint64, optional, tag = "18")]
+    pub adopted_below: Option<u64>,
+    /// A notifier's digest of whom it tells, and of which names. Older places have 0.
+    #[prost(fixed64, tag = "19")]
+    pub audience: u64,
 }
 
 impl Place {

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use keelhaul_client::{Change, ChangeKind, ObjectInfo};
+use keelhaul_model::now_ms;
 use serde_json::{Value, json};
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -13,17 +14,32 @@ pub(crate) struct Event {
     /// A delete has none.
     pub(crate) size: Option<u64>,
     pub(crate) modified_ms: u64,
+    /// It says only that changes are missing, of the names that begin with `name`.
+    pub(crate) is_gap: bool,
 }
 
 impl Event {
     pub(crate) fn of_change(change: Change) -> Self {
         let size = (change.kind() == ChangeKind::Put).then_some(change.size);
-        Self { name: change.name, version: change.version, size, modified_ms: change.modified_ms }
+        let Change { name, version, modified_ms, .. } = change;
+        Self { name, version, size, modified_ms, is_gap: false }
     }
 
     pub(crate) fn of_object(name: String, object: &ObjectInfo) -> Self {
         let ObjectInfo { version, size, modified_ms, .. } = *object;
-        Self { name, version, size: Some(size), modified_ms }
+        Self { name, version, size: Some(size), modified_ms, is_gap: false }
+    }
+
+    pub(crate) fn of_gap(prefix: &str) -> Self {
+        Self { name: prefix.into(), modified_ms: now_ms(), is_gap: true, ..Self::default() }
+    }
+
+    fn kind(&self) -> &'static str {
+        match self.size {
+            _ if self.is_gap => "EventsLost",
+            Some(_) => "ObjectCreated:Put",
+            None => "ObjectRemoved:Delete",
+        }
     }
 
     pub(crate) fn record(&self, bucket: &str, notifier: &str) -> Value {
@@ -39,7 +55,7 @@ impl Event {
             "eventSource": "aws:s3",
             "awsRegion": "us-east-1",
             "eventTime": humantime::format_rfc3339_millis(time).to_string(),
-            "eventName": if self.size.is_some() { "ObjectCreated:Put" } else { "ObjectRemoved:Delete" },
+            "eventName": self.kind(),
             "s3": {
                 "s3SchemaVersion": "1.0",
                 "configurationId": notifier,
@@ -61,8 +77,13 @@ mod tests {
     #[test]
     fn a_name_is_escaped_as_s3_does_and_sequencers_sort_as_the_changes_do() {
         let object = |version, size| {
-            let event =
-                Event { name: "in/a b+é.mov".into(), version, size, modified_ms: u64::MAX };
+            let event = Event {
+                name: "in/a b+é.mov".into(),
+                version,
+                size,
+                modified_ms: u64::MAX,
+                is_gap: false,
+            };
             event.record("video", "ingest")["s3"]["object"].take()
         };
         let objects = [object(9, Some(1)), object(9, None), object(16, Some(0))];

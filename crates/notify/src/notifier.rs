@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use keelhaul_client::{Client, ErrorKind};
-use keelhaul_feed::{Pages, Row, cursor_from_now, encode, ms_before};
+use keelhaul_feed::{Pages, Row, cursor_from_now, decode, encode, ms_before};
+use keelhaul_model::checksum::BodySum;
 use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
 use serde_json::json;
@@ -16,12 +17,15 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep, sleep_until, timeout};
 
 use crate::outbox::{Letter, Mark, Outbox};
-use crate::source::Source;
+use crate::source::{Source, lacks_bucket};
 use crate::{Metrics, Receiver};
 
 /// How often the place is brought up to date, in memory and in the cluster.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const SAVE_EVERY: Duration = Duration::from_secs(1);
+
+/// A place that is not saved for so long has no notifier that is running.
+const IDLE_AFTER: Duration = Duration::from_secs(3);
 
 /// How long a notifier that is stopped waits for its posts, and then for its last save.
 const LAST_TIME: Duration = Duration::from_secs(3);
@@ -43,6 +47,11 @@ pub enum Error {
         "cannot keep the notifier's place, which takes read, list and manage on the whole bucket"
     )]
     Place(#[source] keelhaul_client::Error),
+    /// The two would skip each other's events.
+    #[error(
+        "a notifier with another receiver or other patterns is using this name: give each its own"
+    )]
+    NameIsTaken,
 }
 
 /// What a [`Notifier`] tells of, and how.
@@ -55,6 +64,8 @@ pub struct Options {
     pub admit: Box<dyn Fn(&str) -> bool + Send + Sync>,
     /// Its place is kept under this, together with the prefix.
     pub name: String,
+    /// Describes the receiver and `admit`. Only notifiers that agree in this may run under one name.
+    pub audience: String,
     /// If it has no place yet, whether to announce the objects that are there already.
     pub announces_existing: bool,
     /// The most posts at a time.
@@ -87,6 +98,15 @@ impl<R: Receiver> Notifier<R> {
     pub async fn begin(&self) -> Result<(), Error> {
         let Options { bucket, prefix, announces_existing, .. } = &self.options;
         let saved = self.row.lock().await.load().await.map_err(Error::of_reading)?.0;
+        let mut sum = BodySum::default();
+        sum.update(self.options.audience.as_bytes());
+        let audience = sum.checksum;
+        let former = saved.as_ref().filter(|it| is_anothers(it, audience)).map(|it| it.id);
+        if former.is_some() {
+            tracing::warn!("the last notifier of this name had another receiver or other patterns");
+            // If it is still running, it saves meanwhile, and this one's save is refused.
+            sleep(IDLE_AFTER).await;
+        }
         let place = match saved {
             Some(place) => place,
             None => Place {
@@ -98,17 +118,17 @@ impl<R: Receiver> Notifier<R> {
                 ..Place::default()
             },
         };
-        self.place.send_replace(place);
-        self.save().await.map_err(Error::Place)
+        self.place.send_replace(Place { audience, ..place });
+        self.save(former).await
     }
 
     /// After [`begin`](Self::begin), delivers events until `stop` resolves. It outlasts any outage.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<(), Error> {
         let outcome = tokio::select! {
             outcome = self.deliver(stop) => outcome,
-            error = self.keep_saving() => return Err(Error::Place(error)),
+            error = self.keep_saving() => return Err(error),
         };
-        _ = timeout(LAST_TIME, self.save()).await;
+        _ = timeout(LAST_TIME, self.save(None)).await;
         outcome
     }
 
@@ -139,7 +159,7 @@ impl<R: Receiver> Notifier<R> {
             tokio::select! {
                 Some(read) = source.next(), if outbox.has_room() => {
                     let (mut events, mark) = read.map_err(Error::of_reading)?;
-                    events.retain(|it| it.name.get(folders..).is_some_and(admit));
+                    events.retain(|it| it.is_gap || it.name.get(folders..).is_some_and(admit));
                     outbox.add(events, mark);
                 }
                 Some(ended) = posts.join_next() => self.end(&mut outbox, ended, &mut warned),
@@ -202,23 +222,37 @@ impl<R: Receiver> Notifier<R> {
         self.metrics.pending.set(outbox.len() as i64);
     }
 
-    async fn keep_saving(&self) -> keelhaul_client::Error {
+    async fn keep_saving(&self) -> Error {
         loop {
             sleep(SAVE_EVERY).await;
-            match self.save().await {
-                Err(error) if error.is_lasting() => return error,
-                Err(error) => tracing::warn!(%error, "cannot save the notifier's place yet"),
+            match self.save(None).await {
                 Ok(()) => {}
+                Err(Error::Place(error)) if lacks_bucket(&error) => {}
+                Err(Error::Place(error)) if !error.is_lasting() => {
+                    tracing::warn!(%error, "cannot save the notifier's place yet");
+                }
+                Err(error) => return error,
             }
         }
     }
 
-    /// Any notifier's place is safe in place of any other's: all that is before it has been delivered.
-    async fn save(&self) -> keelhaul_client::Result<()> {
+    /// A place is safe in place of any other with its audience: all that is before it has been delivered.
+    /// Of another audience's, it replaces only the `former` one that it has gone on from.
+    async fn save(&self, former: Option<u64>) -> Result<(), Error> {
         let mut row = self.row.lock().await;
-        let content = encode(Place { id: rand::random(), ..self.place.borrow().clone() });
-        row.store(|_| (content.clone(), ())).await
+        let place = Place { id: rand::random(), ..self.place.borrow().clone() };
+        let edit = |found: &[u8]| match decode(found) {
+            Some(it) if is_anothers(&it, place.audience) && Some(it.id) != former => {
+                (found.to_vec(), Err(Error::NameIsTaken))
+            }
+            _ => (encode(place.clone()), Ok(())),
+        };
+        row.store(edit).await.map_err(Error::Place)?
     }
+}
+
+fn is_anothers(place: &Place, audience: u64) -> bool {
+    ![0, audience].contains(&place.audience)
 }
 
 /// Removes a notifier's place, and says whether it had one.

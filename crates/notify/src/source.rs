@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use keelhaul_client::{ErrorKind, ListOptions, Result};
+use keelhaul_client::{Error, ErrorKind, ListOptions, Result};
 use keelhaul_feed::{Page, Pages, cursor_from_now};
 use tokio::time::sleep;
 
@@ -11,6 +11,12 @@ use crate::event::Event;
 use crate::outbox::Mark;
 
 const PAUSE: Duration = Duration::from_secs(1);
+
+/// Whether the bucket has been removed. Its place has gone with it, so only this process can still deliver
+/// its last events, or those of a bucket that takes its name.
+pub(crate) fn lacks_bucket(error: &Error) -> bool {
+    matches!(error.cause_kind(), ErrorKind::BucketNotFound | ErrorKind::NoFeed)
+}
 
 pub(crate) struct Source {
     pages: Pages,
@@ -28,9 +34,15 @@ impl Source {
 
     /// The next events, and the place after them. It fails only if trying again cannot help.
     pub(crate) async fn next(&mut self) -> Result<(Vec<Event>, Mark)> {
+        let mut has_warned = false;
         loop {
             match self.step().await {
                 Ok(events) => return Ok((events, self.mark.clone())),
+                Err(error) if lacks_bucket(&error) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(%error, "waiting for the bucket to be made again, with a feed");
+                    }
+                }
                 Err(error) if error.is_lasting() => return Err(error),
                 Err(error) => tracing::warn!(%error, "cannot read the bucket yet"),
             }
@@ -53,7 +65,7 @@ impl Source {
                 tracing::warn!(%error, "announcing every object again; deletes in the gap are lost");
                 (self.mark.cursor, self.mark.listed_to) = (cursor.clone(), Some(String::new()));
                 (self.listing, self.listed) = (None, None);
-                Ok(Vec::new())
+                Ok(vec![Event::of_gap(prefix)])
             }
             page => Ok(self.take(page?).await),
         }
@@ -81,7 +93,9 @@ impl Source {
     /// What a list showed goes after every change that was made before then, and not at all if the feed
     /// has spoken of its name meanwhile. So it never passes an earlier version, or follows a later one.
     async fn take(&mut self, Page { changes, cursor, passed }: Page) -> Vec<Event> {
-        let mut events = Vec::from_iter(changes.into_iter().map(Event::of_change));
+        // S3 announces no change of tags as a new object, and many receivers tag what they have handled.
+        let changes = changes.into_iter().filter(|it| !it.in_place);
+        let mut events = Vec::from_iter(changes.map(Event::of_change));
         self.mark.cursor = cursor;
         let Some((listed, _)) = &mut self.listed else {
             self.mark.passed = passed.or(self.mark.passed);

@@ -5,7 +5,7 @@ use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use keelhaul_client::{ErrorKind, WatchFrom};
+use keelhaul_client::{ErrorKind, SetOptions, TAGS_ATTRIBUTE, WatchFrom};
 use keelhaul_lab::{Cluster, KIB, damage_every, eventually, keelhaul};
 use keelhaul_model::mirror::Place;
 use keelhaul_model::now_ms;
@@ -380,4 +380,46 @@ async fn a_copy_is_known_after_recoveries_that_no_mirror_has_seen() {
     east.put("film", 2).await;
     east.mirror_once(&west, "");
     assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn tags_that_are_given_to_an_adopted_object_are_not_erased() {
+    let [east, west] = Site::pair();
+    for site in [&east, &west] {
+        site.put("film", 1).await;
+    }
+    east.mirror_once(&west, "");
+    let attributes = [(TAGS_ATTRIBUTE.into(), "hold=legal".into())].into_iter().collect();
+    let tagging = SetOptions { attributes, in_place: true, ..SetOptions::default() };
+    west.client.set(BUCKET, "film", tagging).await.unwrap();
+    let tagged = west.contents(BUCKET).await;
+    east.mirror_fails(&west, "--once", 1, "someone else has written");
+    assert_eq!(west.contents(BUCKET).await, tagged);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_whose_delete_marker_is_removed_is_not_deleted_again() {
+    let [east, west] = Site::pair();
+    west.run("bucket set kh://masters --keep-old=30d");
+    east.put("film", 1).await;
+    east.mirror_once(&west, "--delete");
+    east.delete("film").await;
+    east.mirror_once(&west, "--delete");
+    let marker = west.client.probe_with_version(BUCKET, "film").await.unwrap().2;
+    assert!(west.client.remove_version(BUCKET, "film", marker, None).await.unwrap().was_marker);
+    east.mirror_fails(&west, "--once --delete", 1, "someone else has written");
+    assert_eq!(west.names().await, ["film"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_date_makes_a_later_write_pass_for_an_adopted_object() {
+    let [east, west] = Site::pair();
+    east.mirror_once(&west, "");
+    // As if the destination's clocks had all been an hour ahead at that first run.
+    let (route, place) = west.place().await;
+    west.set_place(route, &Place { adopted_ms: Some(now_ms() + 3_600_000), ..place }).await;
+    west.put("film", 1).await;
+    east.put("film", 2).await;
+    east.mirror_fails(&west, "--once", 1, "someone else has written");
+    assert_eq!(west.contents(BUCKET).await["film"].0, 1);
 }

@@ -46,6 +46,11 @@ async fn late_copy_meets(before: Option<usize>, after: &[Option<usize>], is_forg
         change(*size).await;
     }
 
+    let_arrive(&to_west, &west).await;
+    assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+}
+
+async fn let_arrive(to_west: &Link, west: &Site) {
     let puts = |outcome| {
         let series = format!(r#"keelhaul_requests_total{{operation="put",outcome="{outcome}"}}"#);
         west.cluster.metric("serve", &series)
@@ -53,7 +58,34 @@ async fn late_copy_meets(before: Option<usize>, after: &[Option<usize>], is_forg
     let earlier = puts("done") + puts("failed");
     to_west.set(State::Up);
     eventually("the copy has arrived", async || puts("done") + puts("failed") > earlier).await;
-    assert_eq!(west.contents(BUCKET).await, east.contents(BUCKET).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_that_is_sent_again_does_not_bring_back_a_name_that_both_sites_have_deleted() {
+    let [east, west] = Site::pair();
+    let has_caught_up = async || {
+        let now = Some(keelhaul_model::now_ms());
+        eventually("it has caught up", async || {
+            west.reports(BUCKET).await.iter().any(|it| it.complete_ms > now)
+        })
+        .await;
+    };
+    east.put("a", 200 * KIB).await;
+    let (to_east, to_west) = (Link::to(&east).await, Link::to(&west).await);
+    let options = "--delete --connections 1 --timeout 2m";
+    let _slow = Running::start(mirror(&to_east.config, &to_west.config, BUCKET, options));
+    has_caught_up().await;
+    to_west.set(State::HeldAfter(100 * KIB));
+    west.delete("a").await;
+    eventually("the copy is on its way", async || to_west.is_holding()).await;
+    to_east.set(State::Cut);
+    east.delete("a").await;
+    // Not `--once`, whose comparison would stop every late write.
+    let next = Running::start(mirror(&east.config(), &west.config(), BUCKET, "--delete"));
+    has_caught_up().await;
+    drop(next);
+    let_arrive(&to_west, &west).await;
+    assert!(west.names().await.is_empty());
 }
 
 #[tokio::test(flavor = "multi_thread")]

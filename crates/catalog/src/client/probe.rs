@@ -2,10 +2,10 @@
 
 use keelhaul_model::object::Probed;
 
-use super::objects::{Object, Objects};
+use super::objects::Objects;
 use super::router::Destination;
-use crate::format::keys;
-use crate::format::records::{BucketState, Tombstone};
+use crate::format::records::{BucketState, Record, Tombstone};
+use crate::format::{self, keys};
 use crate::map::routes::Range;
 use crate::transport::{Query, Work};
 use crate::{BucketName, Result};
@@ -29,7 +29,8 @@ impl Objects<'_> {
         }
         let probed = match &values[1] {
             Some(record) => {
-                Probed { object: Some(Object::decode(record)?.info), ..Probed::default() }
+                let Record { info, undo_number, .. } = format::decode(record)?;
+                Probed { object: Some(info), undo_number, ..Probed::default() }
             }
             None => {
                 let last = Tombstone::last_version(&values[2], &values[3], &guard)?;

@@ -18,7 +18,7 @@ pub(crate) struct Args {
     /// Where to post. An answer of 2xx means that the events are taken care of
     #[arg(long, value_name = "HTTP-URL", required_unless_present = "forget")]
     to: Option<String>,
-    /// What its place is kept under, in the cluster. With the same name and URL it goes on from there
+    /// What its place is kept under, in the cluster. With the same name and kh:// URL it goes on from there
     #[arg(long)]
     name: String,
     #[command(flatten)]
@@ -68,6 +68,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
     let options = Options {
         bucket: url.bucket.clone(),
         prefix: url.name.clone(),
+        audience: format!("{to} {}", patterns.describe()),
         admit: Box::new(move |name| patterns.admit(name)),
         name,
         announces_existing: args.existing,

@@ -1,5 +1,7 @@
 //! Include and exclude patterns.
 
+use std::collections::BTreeSet;
+
 use anyhow::ensure;
 use globset::GlobBuilder;
 use regex_automata::meta::Regex;
@@ -9,10 +11,16 @@ use regex_automata::meta::Regex;
 pub(crate) struct Patterns {
     /// Only names that match, as in .gitignore: '*.ts', 'takes/**/final'. It can be repeated
     #[arg(long, value_name = "PATTERN", value_parser = parse)]
-    include: Vec<Regex>,
+    include: Vec<Pattern>,
     /// No names that match, even if they are included. It can be repeated
     #[arg(long, value_name = "PATTERN", value_parser = parse_exclusion)]
-    exclude: Vec<Regex>,
+    exclude: Vec<Pattern>,
+}
+
+#[derive(Clone)]
+struct Pattern {
+    text: String,
+    regex: Regex,
 }
 
 impl Patterns {
@@ -20,15 +28,21 @@ impl Patterns {
         self.include.is_empty() && self.exclude.is_empty()
     }
 
+    /// The same for the same patterns in any order.
+    pub(crate) fn describe(&self) -> String {
+        let lists = [&self.include, &self.exclude];
+        format!("{:?}", lists.map(|it| BTreeSet::from_iter(it.iter().map(|it| &it.text))))
+    }
+
     /// Whether to act on `name`, which is relative to the folder.
     pub(crate) fn admit(&self, name: &str) -> bool {
-        let matches = |patterns: &[Regex]| patterns.iter().any(|it| it.is_match(name));
+        let matches = |patterns: &[Pattern]| patterns.iter().any(|it| it.regex.is_match(name));
         (self.include.is_empty() || matches(&self.include)) && !matches(&self.exclude)
     }
 
     /// Whether nothing under the folder `name` is to be acted on.
     pub(super) fn exclude_folder(&self, name: &str) -> bool {
-        self.exclude.iter().any(|it| it.is_match(&format!("{name}/")))
+        self.exclude.iter().any(|it| it.regex.is_match(&format!("{name}/")))
     }
 
     /// Fails if there are patterns but no folder for them to choose from.
@@ -40,7 +54,7 @@ impl Patterns {
 
 /// A pattern with no slash before its end matches at any depth. One that matches a folder covers
 /// all that is under it, and one that ends with a slash matches only folders.
-fn parse(pattern: &str) -> anyhow::Result<Regex> {
+fn parse(pattern: &str) -> anyhow::Result<Pattern> {
     let stem = pattern.trim_end_matches('/');
     let depth = if stem.contains('/') { "" } else { "**/" };
     let mut regexes = Vec::new();
@@ -60,7 +74,7 @@ fn parse(pattern: &str) -> anyhow::Result<Regex> {
         }
     }
     ensure!(!regexes.is_empty(), "the pattern is empty");
-    Ok(Regex::new_many(&regexes)?)
+    Ok(Pattern { text: pattern.into(), regex: Regex::new_many(&regexes)? })
 }
 
 /// Expands braces, as a shell does.
@@ -106,7 +120,7 @@ fn regex_of(glob: &str) -> anyhow::Result<String> {
 }
 
 /// The aws CLI's idiom would quietly do nothing here.
-fn parse_exclusion(pattern: &str) -> anyhow::Result<Regex> {
+fn parse_exclusion(pattern: &str) -> anyhow::Result<Pattern> {
     ensure!(pattern != "*", "that excludes everything; --include alone leaves out the rest");
     parse(pattern)
 }
@@ -134,7 +148,7 @@ mod tests {
             ("[à-è]*", &["è.ts"], &["é.ts"]),
             (r"\\xe9é", &[r"\xe9é"], &["éé"]),
         ] {
-            let set = parse(pattern).unwrap();
+            let set = parse(pattern).unwrap().regex;
             assert!(hits.iter().all(|name| set.is_match(name)), "{pattern}");
             assert!(!misses.iter().any(|name| set.is_match(name)), "{pattern}");
         }

@@ -72,7 +72,7 @@ pub struct Record {
     copied_from: u64,
     #[prost(bool, tag = "15")]
     passing: bool,
-    /// Its range's [`BucketState::undo_number`], when it became the latest.
+    /// Its range's [`BucketState::undo_number`], when it became the latest or was tagged as such.
     #[prost(uint64, tag = "20")]
     pub undo_number: u64,
 }
@@ -625,6 +625,9 @@ pub struct FeedEntry {
     pub size: u64,
     #[prost(uint64, tag = "6")]
     pub modified_ms: u64,
+    /// Level 7 ignores this, and never rewrites an entry.
+    #[prost(bool, tag = "7")]
+    pub in_place: bool,
 }
 
 /// A record that is one number, such as the last bucket id or the epoch of the cluster map.

@@ -10,18 +10,28 @@ use crate::format::keys::{self, NamePosition};
 use crate::format::records::{BucketState, FeedEntry, Receipt};
 use crate::format::replies::Reply;
 
+/// What a commit has done to a name.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Change {
+    Put,
+    /// Its object has a new number, and may have other tags or a longer retention.
+    InPlace,
+    Delete,
+}
+
 /// Appends the change that `receipt` describes, if the bucket has a feed.
 pub(super) fn record(
     view: &mut View<'_>,
     position: &NamePosition,
     mut bucket: BucketState,
-    kind: ChangeKind,
+    change: Change,
     receipt: &Receipt,
 ) -> Result<()> {
-    if !bucket.has_feed || (kind == ChangeKind::Delete && Defect::NoDeleteInFeed.is_planted()) {
+    if !bucket.has_feed || (change == Change::Delete && Defect::NoDeleteInFeed.is_planted()) {
         return Ok(());
     }
     let owner = keys::owner_at(position.as_bytes())?;
+    let kind = if change == Change::Delete { ChangeKind::Delete } else { ChangeKind::Put };
     let entry = FeedEntry {
         stamp_ms: receipt.stamp_ms,
         name: owner.name,
@@ -29,6 +39,7 @@ pub(super) fn record(
         version: receipt.version,
         size: receipt.size,
         modified_ms: view.sent_ms,
+        in_place: change == Change::InPlace,
     };
     view.put(view.feed_entry_key(owner.bucket_id, bucket.feed_end), &entry);
     bucket.feed_end = bucket.feed_end.saturating_add(1);

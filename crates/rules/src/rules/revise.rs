@@ -2,9 +2,10 @@
 
 use keelhaul_model::Version;
 use keelhaul_model::limits::MAX_METADATA_BYTES;
-use keelhaul_model::object::{ChangeKind, Edit, Metadata, ObjectInfo, Retention};
+use keelhaul_model::object::{Edit, Metadata, ObjectInfo, Retention};
 use prost::Message;
 
+use super::feed::Change;
 use super::versions::{Versions, share};
 use super::view::View;
 use super::{feed, retention};
@@ -69,6 +70,13 @@ pub(super) fn set(
     let mut new = share(view, at, &mut source.record)?;
     if edit.in_place {
         info.renumber(Version(info.version).next().0);
+        if info
+            .metadata
+            .as_ref()
+            .is_some_and(|it| *it != source.record.info.metadata.clone().unwrap_or_default())
+        {
+            new.undo_number = new.undo_number.max(bucket.undo_number);
+        }
         let old = versions.vacate(view, source);
         versions.note(view, old.record)?;
     } else {
@@ -84,7 +92,12 @@ pub(super) fn set(
     }
     new.info = info;
     view.put(at.object(), &new);
-    announce(view, (at, bucket), ChangeKind::Put, &new.info)?;
+    announce(
+        view,
+        (at, bucket),
+        if edit.in_place { Change::InPlace } else { Change::Put },
+        &new.info,
+    )?;
     Ok(Ok(ObjectInfo { copied_from, ..new.info }))
 }
 
@@ -169,7 +182,7 @@ pub(super) fn remove(
     if !old.is_marker && next.as_ref().is_none_or(|next| next.is_marker) {
         view.remove(at.object());
         let gone = ObjectInfo { version: last, ..ObjectInfo::default() };
-        announce(view, (at, bucket), ChangeKind::Delete, &gone)?;
+        announce(view, (at, bucket), Change::Delete, &gone)?;
     }
     match next {
         Some(next) => promote(view, (at, bucket), next, last)?,
@@ -201,7 +214,7 @@ fn promote(
         return Ok(());
     }
     view.put(at.object(), &next.record);
-    announce(view, (at, bucket), ChangeKind::Put, &next.record.info)
+    announce(view, (at, bucket), Change::Put, &next.record.info)
 }
 
 fn find(
@@ -219,7 +232,7 @@ fn find(
 fn announce(
     view: &mut View<'_>,
     (at, bucket): (&NamePosition, BucketState),
-    kind: ChangeKind,
+    change: Change,
     info: &ObjectInfo,
 ) -> Result<()> {
     let (stamp_ms, version) = (view.stamp_ms(), Version(info.version));
@@ -227,7 +240,7 @@ fn announce(
         view,
         at,
         bucket,
-        kind,
+        change,
         &Receipt { stamp_ms, version, size: info.size, ..Receipt::default() },
     )
 }

@@ -6,7 +6,7 @@ use std::ops::ControlFlow::{self, Break, Continue};
 use keelhaul_model::chunk::Layout;
 use keelhaul_model::defect::Defect;
 use keelhaul_model::object::condition::Test;
-use keelhaul_model::object::{ChangeKind, Condition, Edit, ObjectInfo};
+use keelhaul_model::object::{Condition, Edit, ObjectInfo};
 use keelhaul_model::{Version, etag_digest};
 
 use super::versions::Versions;
@@ -251,7 +251,7 @@ fn store(
     if state.is_reserved {
         view.remove(position.receipt(&intent.key.digest()));
     }
-    feed::record(view, position, state.bucket, ChangeKind::Put, &receipt)?;
+    feed::record(view, position, state.bucket, feed::Change::Put, &receipt)?;
     Ok(receipt)
 }
 
@@ -286,7 +286,7 @@ pub(super) fn remove_current(
 ) -> Result<u64> {
     let (stamp_ms, version) = (view.stamp_ms(), Version(old.info.version));
     let change = Receipt { stamp_ms, version, ..Receipt::default() };
-    feed::record(view, at, bucket, ChangeKind::Delete, &change)?;
+    feed::record(view, at, bucket, feed::Change::Delete, &change)?;
     Versions { at, versioning: bucket.versioning }.delete(view, Some(old))
 }
 

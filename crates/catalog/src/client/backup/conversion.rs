@@ -89,7 +89,7 @@ impl Conversion {
         let ObjectInfo { version, size, modified_ms, .. } = info;
         let (name, kind) = (owner.name, ChangeKind::Put.into());
         let (stamp_ms, version) = (Stamp(START_MS), Version(version));
-        let entry = FeedEntry { stamp_ms, name, kind, version, size, modified_ms };
+        let entry = FeedEntry { stamp_ms, name, kind, version, size, modified_ms, in_place: false };
         let end = self.carried.feed_ends.entry(owner.bucket_id.0).or_insert(leap);
         let entry_key = keys::feed_entry(&self.range_start, owner.bucket_id, *end);
         *end += 1;

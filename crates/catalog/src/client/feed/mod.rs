@@ -28,6 +28,7 @@ use crate::format::keys::NamePosition;
 use crate::format::records::FeedEntry;
 use crate::map::routes::Range;
 use crate::shard::retry::Retry;
+use crate::transport::Proof;
 use crate::{BucketName, Catalog, Error, Result};
 
 /// How many entries are read for one page, from all ranges together.
@@ -52,7 +53,13 @@ impl Feeds<'_> {
         from: Option<&From>,
     ) -> Result<FeedReader> {
         let (catalog, retry) = (self.0.clone(), &mut self.0.router.retry());
-        let bucket = catalog.buckets().resolve(bucket, retry).await?;
+        let bucket = match from {
+            // Its reader may be behind by the deletes that emptied a bucket which has gone (O-106).
+            Some(From::Cursor(_)) => {
+                catalog.buckets().resolve_ever(bucket, Proof::Usual, retry).await?
+            }
+            _ => catalog.buckets().resolve(bucket, retry).await?,
+        };
         let routes = catalog.router.maps.routes(retry).await?;
         let scope = Scope::new(&catalog.router.maps.cluster_id(), bucket.id);
         let origin = catalog.map().await.origin;
@@ -164,9 +171,10 @@ impl FeedReader {
             self.cursor.numbers[index] += 1;
             self.cursor.passed[index] = entry_id(&entry);
             if self.selects(&entry.name, &self.logs[index].range) {
-                let FeedEntry { name, kind, version, size, modified_ms, .. } = entry;
+                let FeedEntry { name, kind, version, size, modified_ms, in_place, .. } = entry;
                 let cursor = self.cursor_text()?;
-                let change = Change { name, kind, version: version.0, size, modified_ms, cursor };
+                let change =
+                    Change { name, kind, version: version.0, size, modified_ms, cursor, in_place };
                 bytes += prost::encoding::message::encoded_len(1, &change);
                 changes.push(change);
             }

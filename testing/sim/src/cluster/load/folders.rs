@@ -323,6 +323,10 @@ impl Processes for Machine {
     fn fate(&self, thread: Thread) -> io::Result<Fate> {
         Ok(if thread == KILLED { Fate::Killed(libc::SIGKILL) } else { Fate::Sound })
     }
+
+    fn follow(&self, _: u32) -> io::Result<Option<keelhaul_mount::Followed>> {
+        Ok(None)
+    }
 }
 
 impl Spools for Machine {
@@ -371,6 +375,7 @@ impl Told {
             prefix: prefix.into(),
             admit: Box::new(|_| true),
             name: "sim".into(),
+            audience: "sim".into(),
             announces_existing: false,
             posts: 4,
             batch: kernel::pick(&[1, 3]),
