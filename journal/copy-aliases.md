@@ -25,6 +25,8 @@ Only long copies need an alias, but a stall can make any copy long after its req
 
 All attempts at one call derive the same alias from their key, since the early answer of one may be followed by the result of another. If the two still differ, as with a result from
 before the upgrade, the body is an error. If the front cannot read the bucket's settings in time, it sends the id though the bucket may keep no versions. It then selects the copy while that is current.
+A front that has never read those settings can only guess, stay silent, or end a saved copy with an error when it has guessed wrong. The last two would fail `test_a_long_copy_outlasts_its_clients_patience_and_ends_with_its_outcome`, whose front knows
+neither of its buckets and whose client does not retry. So the guess stays, [as a known issue](../testing/known-bugs/guarantees/long-copy-gives-an-id-in-a-plain-bucket.py).
 
 **Tests.** The long copy in `testing/interop/test_passing_time.py`, and the last in `test_reads.py`.
 

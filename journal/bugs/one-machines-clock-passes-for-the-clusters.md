@@ -1,9 +1,10 @@
 # One machine's wall clock passed for the cluster's
 
-**Found by** independent tests of the record of requests, as four bugs.
+**Found by** independent tests of the record of requests, as six bugs.
 
 **How it showed.** With a gateway ahead, a presigned PUT's retention was shortened by as much, sound fronts refused good URLs, and an undo replaced a write that came after it began.
 With a gateway behind, a mirror took another's write for an object that it had adopted, and replaced or deleted it.
+A gateway that was ahead also gave out keys that the others refused, and with the shard's leader and the keeper ahead too, the catalog came to refuse the true time.
 
 **Cause.** The storage nodes bounded a gateway's date only from below, and only in its welcome. A commit's `modified_ms` and a page's `time_ms` came from the bare clock.
 

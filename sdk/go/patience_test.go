@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -85,6 +86,42 @@ func TestP4dAPausedDownloadThatHasLostItsStreamOpensOneForItsVersion(t *testing.
 		}
 	case <-soon(t).Done():
 		t.Error("nothing keeps its version")
+	}
+}
+
+func TestO112HundredsOfRestingReadersKeepTheirVersionsWithNoStreams(t *testing.T) {
+	const readers = 300
+	kept := make(chan string, 100*readers)
+	var streams atomic.Int32
+	s := newStore(t, oneConnection, through(t, func(_ bool, f *frame.Frame) bool {
+		var request pb.Request
+		if f.Type != frame.Open || proto.Unmarshal(f.Bytes, &request) != nil {
+			return true
+		}
+		if request.GetProbe().GetKeep() != 0 {
+			kept <- request.GetProbe().Name
+		} else if f.B == 0 && request.GetGet().GetVersion() != 0 {
+			streams.Add(1)
+		}
+		return true
+	}))
+	waiting := map[string]bool{}
+	for i := range readers {
+		name := strconv.Itoa(i)
+		s.put(name, random(10))
+		defer must(s.Get(t.Context(), s.bucket, name, nil)).Close()
+		waiting[name] = true
+	}
+	for limit := soon(t); len(waiting) > 0; {
+		select {
+		case name := <-kept:
+			delete(waiting, name)
+		case <-limit.Done():
+			t.Fatalf("nothing keeps %d versions", len(waiting))
+		}
+	}
+	if streams.Load() > 0 {
+		t.Errorf("%d were kept by streams", streams.Load())
 	}
 }
 

@@ -1,7 +1,9 @@
 package keelhaul
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -52,6 +54,7 @@ func hasEnded(stream *mux.Stream) bool {
 
 // keepVersion gives no credit, and so holds a slot but no page.
 func (c *Client) keepVersion(ctx context.Context, request *pb.Request, inTurn bool) {
+	var pause time.Duration
 	hold := func() error {
 		if inTurn {
 			select {
@@ -59,6 +62,10 @@ func (c *Client) keepVersion(ctx context.Context, request *pb.Request, inTurn bo
 				defer func() { <-c.keeping }()
 			case <-ctx.Done():
 				return nil
+			}
+			var err error
+			if pause, err = c.renewVersion(ctx, request.GetGet()); pause > 0 || err != nil {
+				return err
 			}
 		}
 		standIn := c.begin(ctx, "keep", "", "", request)
@@ -68,11 +75,25 @@ func (c *Client) keepVersion(ctx context.Context, request *pb.Request, inTurn bo
 		defer standIn.hangUp(false)
 		return c.pool.holdWhileFree(ctx, standIn.stream, inTurn)
 	}
-	for waitFor(ctx, time.After(answerTime+rand.N(answerTime))) && c.pool.life.Err() == nil {
-		if answer, ok := hold().(*mux.Closed); ok && Code(answer.Code).failed() {
+	for waitFor(ctx, time.After(cmp.Or(pause, answerTime+rand.N(answerTime)))) && c.pool.life.Err() == nil {
+		err := hold()
+		var code Code
+		if answer, ok := err.(*mux.Closed); ok && Code(answer.Code).failed() || errors.As(err, &code) && code.failed() {
 			return
 		}
 	}
+}
+
+// renewVersion takes one round trip, and returns the time until the next (O-112). That is 0 for a follow,
+// which has no number to ask by, and from a gateway of level 7.
+func (c *Client) renewVersion(ctx context.Context, get *pb.Get) (time.Duration, error) {
+	if get == nil {
+		return 0, nil
+	}
+	probe := &pb.Probe{Bucket: get.Bucket, Name: get.Name, Keep: get.Version}
+	var answer pb.Probed
+	err := c.begin(ctx, "keep", get.Bucket, get.Name, &pb.Request{Operation: &pb.Request_Probe{Probe: probe}}).call(&answer)
+	return time.Duration(answer.KeepAgainMs) * time.Millisecond, err
 }
 
 // holdWhileFree returns when the stream has ended, or another waits for a slot. By then the gateway has

@@ -40,8 +40,9 @@ impl Client {
 
     /// The same, in full.
     pub async fn name_state(&self, bucket: &str, name: &str) -> Result<NameState> {
-        let request =
-            |_| Request::Probe(Probe { bucket: bucket.into(), name: name.into(), key: None });
+        let request = |_| {
+            Request::Probe(Probe { bucket: bucket.into(), name: name.into(), ..Probe::default() })
+        };
         let version = |it: &Probed| Some(it.object.as_ref()?.version);
         let probed = Operation::read(self).call(request, Reply::Answer, version).await?;
         let absent = Condition::AbsentSince(probed.absent_since);
@@ -52,7 +53,8 @@ impl Client {
 
     /// What a write of this name with `key` has saved, with its tag, if the key is still remembered (O-109).
     pub async fn recall(&self, bucket: &str, name: &str, key: &Key) -> Result<Option<ObjectInfo>> {
-        let probe = Probe { bucket: bucket.into(), name: name.into(), key: Some(key.to_wire()) };
+        let key = Some(key.to_wire());
+        let probe = Probe { bucket: bucket.into(), name: name.into(), key, keep: None };
         let request = |_| Request::Probe(probe.clone());
         Ok(Operation::read(self).call(request, Reply::Answer, |_: &Probed| None).await?.saved)
     }

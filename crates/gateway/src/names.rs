@@ -13,7 +13,7 @@ use keelhaul_node::token::Verb;
 use prost::Message;
 
 use crate::call::{Answer, Call, encode};
-use crate::{body, get, settings, validate};
+use crate::{body, get, renewal, settings, validate};
 
 /// The memory that an entry may take while its page is made. The catalog returns the whole record,
 /// with its metadata and layout. Pages are set aside for this, so that it counts against the tenant.
@@ -34,6 +34,13 @@ pub(crate) async fn head(call: Call<'_>, head: Head) -> Answer {
 pub(crate) async fn probe(call: Call<'_>, probe: Probe) -> Answer {
     if probe.key.is_some() {
         return Box::pin(recall(call, probe)).await;
+    } else if let Some(version) = probe.keep {
+        let again =
+            Box::pin(renewal::keep_once(call, (&probe.bucket, &probe.name), version)).await?;
+        return Ok(encode(&Probed {
+            keep_again_ms: again.as_millis() as u32,
+            ..Probed::default()
+        }));
     }
     let bucket = call.session.object(Verb::Read, &probe.bucket, &probe.name)?;
     Ok(encode(&call.catalog().objects().probe(bucket, &probe.name).await?))

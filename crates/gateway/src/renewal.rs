@@ -108,6 +108,19 @@ impl<'a> Reading<'a> {
     }
 }
 
+/// Keeps a version for a reader that has no stream, and says how soon that must ask again (O-112).
+pub(crate) async fn keep_once(
+    call: Call<'_>,
+    at @ (bucket, name): (&str, &str),
+    version: u64,
+) -> Result<Duration, Error> {
+    let info = crate::get::find(call, at, (Some(version), None), None).await?.info;
+    let bucket = BucketName { tenant: &call.session.pass.claims.tenant, name: bucket };
+    let renewed = Reading::of(bucket, name, &info).renew(call, &mut Held::Needless).await;
+    renewed.inspect_err(|error| keep_despite(call, error, (bucket, name), Version(version)))?;
+    Ok(period(call))
+}
+
 /// Keeps the version of a download that could not be opened again, if its client may try once more.
 pub(crate) fn keep_despite(
     call: Call<'_>,

@@ -66,7 +66,8 @@ func expectStandIn(t *testing.T, step func(*blob.Reader)) {
 	config := must(keelhaul.LoadConfig(""))
 	relay := cluster.Relay(t, config.Gateways[0], func(_ bool, f *frame.Frame) bool {
 		var request pb.Request
-		if f.Type == frame.Open && f.B == 0 && proto.Unmarshal(f.Bytes, &request) == nil && request.GetGet().GetVersion() != 0 {
+		if f.Type == frame.Open && proto.Unmarshal(f.Bytes, &request) == nil &&
+			(f.B == 0 && request.GetGet().GetVersion() != 0 || request.GetProbe().GetKeep() != 0) {
 			hasStandIn.Store(true)
 		}
 		return true

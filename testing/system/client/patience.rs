@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use keelhaul_client::store::Store;
 use keelhaul_client::{
     Config, DeleteOptions, ErrorKind, FollowOptions, GetOptions, ObjectSource, PutOptions,
@@ -70,6 +70,34 @@ async fn p4_d_a_paused_download_that_has_lost_its_stream_keeps_its_version() {
     }
     assert!(follow.into_stream().try_collect::<Vec<_>>().await.unwrap().concat() == body);
     assert!(pinned.get_range(&path, 1..body.len() as u64).await.unwrap() == body[1..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn o_112_one_connection_keeps_hundreds_of_versions_through_a_short_grace() {
+    let farm = farm_with("keeper.grace=20s").await;
+    let (client, _) = connect(&farm.cluster, |it| it.connections = 1);
+    let names = Vec::from_iter((0..600).map(|it| it.to_string()));
+    let (old, new) = (&random_bytes(1, KIB), &random_bytes(2, KIB));
+    let put_all = async |body| join_all(names.iter().map(|name| farm.put(name, body))).await;
+    let versions = Vec::from_iter(put_all(old).await.into_iter().map(|it| it.version));
+    let kept = || names.iter().zip(&versions);
+    let _kept = Vec::from_iter(kept().map(|(name, it)| client.keep_version(BUCKET, name, *it)));
+    put_all(new).await;
+    // Each version that nobody keeps shows that `grace` has passed once more.
+    for name in ["unread", "later"] {
+        let version = farm.put(name, old).await.version;
+        farm.put(name, new).await;
+        let has_gone = async || {
+            sleep(2 * SECOND).await;
+            let options = GetOptions { version: Some(version), ..Default::default() };
+            farm.read_with(name, options).await == Err(ErrorKind::VersionGone)
+        };
+        keelhaul_lab::eventually("it has gone", has_gone).await;
+    }
+    for (name, version) in kept() {
+        let options = GetOptions { version: Some(*version), ..Default::default() };
+        assert!(farm.read_with(name, options).await.is_ok_and(|it| it == *old), "{name}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

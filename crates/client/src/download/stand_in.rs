@@ -3,13 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use keelhaul_model::object::{Follow, Get, request};
+use keelhaul_model::object::{Follow, Get, Probe, Probed, request};
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::reclaim::{Need, StandIn};
 use crate::error::Fault;
 use crate::operation::{Opening, Operation};
+use crate::requests::Reply;
 use crate::retry::at_least;
 use crate::timing::ANSWER_TIME;
 use crate::{Client, Range, Result};
@@ -76,12 +77,32 @@ impl Version {
         sleep(after).await;
         loop {
             let turn = self.client.pool().keeping().turn().await;
-            if self.hold(true).await.is_err_and(|error| error.is_lasting()) {
-                return;
-            }
+            let pause = match self.take_turn().await {
+                Err(error) if error.is_lasting() => return,
+                pause => pause.ok().flatten(),
+            };
             drop(turn);
-            sleep(at_least(ANSWER_TIME)).await;
+            sleep(pause.unwrap_or_else(|| at_least(ANSWER_TIME))).await;
         }
+    }
+
+    /// One round trip renews a version, and gives the time until its next turn (O-112). An upload has no
+    /// number to ask by, and a gateway of level 7 ignores the question, so those take a stream for a while.
+    async fn take_turn(&self) -> Result<Option<Duration>> {
+        if let KnownBy::Number(number) = self.known_by {
+            let request = |_| {
+                let (bucket, name) = (self.bucket.to_string(), self.name.to_string());
+                request::Operation::Probe(Probe { bucket, name, key: None, keep: Some(number) })
+            };
+            let call = async {
+                Operation::read(&self.client).call(request, Reply::Answer, |_| None).await
+            };
+            let Probed { keep_again_ms, .. } = Box::pin(call).await?;
+            if keep_again_ms > 0 {
+                return Ok(Some(Duration::from_millis(keep_again_ms.into())));
+            }
+        }
+        self.hold(true).await.map(|()| None)
     }
 
     async fn keep(self) {

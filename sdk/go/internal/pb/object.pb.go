@@ -183,7 +183,9 @@ type Welcome struct {
 	// The most streams that the gateway lets a connection have, or 0 if it does not say (O-2).
 	MaxStreams uint32 `protobuf:"varint,11,opt,name=max_streams,json=maxStreams,proto3" json:"max_streams,omitempty"`
 	// How much of `time_ms` is due to dates that the cluster skips (O-2).
-	SkippedMs     uint64 `protobuf:"varint,12,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`
+	SkippedMs uint64 `protobuf:"varint,12,opt,name=skipped_ms,json=skippedMs,proto3" json:"skipped_ms,omitempty"`
+	// For how long a version stays readable once it is replaced, or 0 if the gateway does not say (O-2).
+	GraceMs       uint64 `protobuf:"varint,13,opt,name=grace_ms,json=graceMs,proto3" json:"grace_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *Welcome) GetMaxStreams() uint32 {
 func (x *Welcome) GetSkippedMs() uint64 {
 	if x != nil {
 		return x.SkippedMs
+	}
+	return 0
+}
+
+func (x *Welcome) GetGraceMs() uint64 {
+	if x != nil {
+		return x.GraceMs
 	}
 	return 0
 }
@@ -2543,7 +2552,9 @@ type Probe struct {
 	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// Ask instead what a write with this key has saved (O-109).
-	Key           *IdempotencyKey `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Key *IdempotencyKey `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	// Ask instead that this version stay readable for another `grace`, even if it has been replaced (O-112).
+	Keep          *uint64 `protobuf:"varint,4,opt,name=keep,proto3,oneof" json:"keep,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2599,6 +2610,13 @@ func (x *Probe) GetKey() *IdempotencyKey {
 	return nil
 }
 
+func (x *Probe) GetKeep() uint64 {
+	if x != nil && x.Keep != nil {
+		return *x.Keep
+	}
+	return 0
+}
+
 type Probed struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Object *ObjectInfo            `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
@@ -2609,7 +2627,11 @@ type Probed struct {
 	// Of `Probe.key`, without metadata.
 	Saved *ObjectInfo `protobuf:"bytes,4,opt,name=saved,proto3" json:"saved,omitempty"`
 	// The catalog shard that has the name now (O-110).
-	Shard         uint32 `protobuf:"varint,9,opt,name=shard,proto3" json:"shard,omitempty"`
+	Shard uint32 `protobuf:"varint,9,opt,name=shard,proto3" json:"shard,omitempty"`
+	// The object's, as in VersionEntry.
+	UndoNumber uint64 `protobuf:"varint,10,opt,name=undo_number,json=undoNumber,proto3" json:"undo_number,omitempty"`
+	// For `Probe.keep`: how soon to ask again. It is 0 from a gateway that has ignored that field.
+	KeepAgainMs   uint32 `protobuf:"varint,11,opt,name=keep_again_ms,json=keepAgainMs,proto3" json:"keep_again_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2675,6 +2697,20 @@ func (x *Probed) GetSaved() *ObjectInfo {
 func (x *Probed) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
+	}
+	return 0
+}
+
+func (x *Probed) GetUndoNumber() uint64 {
+	if x != nil {
+		return x.UndoNumber
+	}
+	return 0
+}
+
+func (x *Probed) GetKeepAgainMs() uint32 {
+	if x != nil {
+		return x.KeepAgainMs
 	}
 	return 0
 }
@@ -3292,7 +3328,7 @@ type VersionEntry struct {
 	Marker bool                   `protobuf:"varint,3,opt,name=marker,proto3" json:"marker,omitempty"`
 	// When it stopped being the name's latest, by a gateway's clock. Absent if it still is.
 	ReplacedMs *uint64 `protobuf:"varint,4,opt,name=replaced_ms,json=replacedMs,proto3,oneof" json:"replaced_ms,omitempty"`
-	// Of the last undo in its bucket that had begun when it became the latest, or 0.
+	// Of the last undo in its bucket that had begun when it became the latest or was tagged as such, or 0.
 	UndoNumber    uint64 `protobuf:"varint,5,opt,name=undo_number,json=undoNumber,proto3" json:"undo_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3712,7 +3748,9 @@ type Change struct {
 	// When it was made, by a server's clock. It says nothing about order.
 	ModifiedMs uint64 `protobuf:"varint,5,opt,name=modified_ms,json=modifiedMs,proto3" json:"modified_ms,omitempty"`
 	// Where to go on, after this change and those before it.
-	Cursor        string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	Cursor string `protobuf:"bytes,6,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// The put is a Set that only changed the object's tags or retention, or its number (O-134).
+	InPlace       bool `protobuf:"varint,7,opt,name=in_place,json=inPlace,proto3" json:"in_place,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3787,6 +3825,13 @@ func (x *Change) GetCursor() string {
 		return x.Cursor
 	}
 	return ""
+}
+
+func (x *Change) GetInPlace() bool {
+	if x != nil {
+		return x.InPlace
+	}
+	return false
 }
 
 // Some changes, or none.
@@ -7152,7 +7197,7 @@ const file_object_proto_rawDesc = "" +
 	"\x05homes\x18\x03 \x01(\rR\x05homes\x12%\n" +
 	"\x0ereserved_slots\x18\x04 \x01(\bR\rreservedSlots\x12!\n" +
 	"\ffor_operator\x18\x05 \x01(\bR\vforOperator\x12\x14\n" +
-	"\x05stays\x18\x1e \x01(\bR\x05stays\"\xfc\x01\n" +
+	"\x05stays\x18\x1e \x01(\bR\x05stays\"\x97\x02\n" +
 	"\aWelcome\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\x12\x1a\n" +
@@ -7164,7 +7209,8 @@ const file_object_proto_rawDesc = "" +
 	"\vmax_streams\x18\v \x01(\rR\n" +
 	"maxStreams\x12\x1d\n" +
 	"\n" +
-	"skipped_ms\x18\f \x01(\x04R\tskippedMsB\t\n" +
+	"skipped_ms\x18\f \x01(\x04R\tskippedMs\x12\x19\n" +
+	"\bgrace_ms\x18\r \x01(\x04R\agraceMsB\t\n" +
 	"\a_origin\"\xb8\x02\n" +
 	"\aFailure\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12$\n" +
@@ -7370,17 +7416,23 @@ const file_object_proto_rawDesc = "" +
 	"\tcondition\x18\x03 \x01(\v2\x1a.keelhaul.object.ConditionR\tcondition\x12\"\n" +
 	"\n" +
 	"version_id\x18\x04 \x01(\x04H\x00R\tversionId\x88\x01\x01B\r\n" +
-	"\v_version_id\"f\n" +
+	"\v_version_id\"\x88\x01\n" +
 	"\x05Probe\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\x03key\x18\x03 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\"\xc6\x01\n" +
+	"\x03key\x18\x03 \x01(\v2\x1f.keelhaul.object.IdempotencyKeyR\x03key\x12\x17\n" +
+	"\x04keep\x18\x04 \x01(\x04H\x00R\x04keep\x88\x01\x01B\a\n" +
+	"\x05_keep\"\x8b\x02\n" +
 	"\x06Probed\x123\n" +
 	"\x06object\x18\x01 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x06object\x12!\n" +
 	"\fabsent_since\x18\x02 \x01(\x04R\vabsentSince\x12\x1b\n" +
 	"\traised_by\x18\x03 \x01(\x04R\braisedBy\x121\n" +
 	"\x05saved\x18\x04 \x01(\v2\x1b.keelhaul.object.ObjectInfoR\x05saved\x12\x14\n" +
-	"\x05shard\x18\t \x01(\rR\x05shard\"3\n" +
+	"\x05shard\x18\t \x01(\rR\x05shard\x12\x1f\n" +
+	"\vundo_number\x18\n" +
+	" \x01(\x04R\n" +
+	"undoNumber\x12\"\n" +
+	"\rkeep_again_ms\x18\v \x01(\rR\vkeepAgainMs\"3\n" +
 	"\x05Trial\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"\xc2\x01\n" +
@@ -7477,7 +7529,7 @@ const file_object_proto_rawDesc = "" +
 	"\x05start\x18\x04 \x01(\bH\x00R\x05start\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12#\n" +
 	"\rallow_partial\x18\x06 \x01(\bR\fallowPartialB\x06\n" +
-	"\x04from\"\xb4\x01\n" +
+	"\x04from\"\xcf\x01\n" +
 	"\x06Change\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1b.keelhaul.object.ChangeKindR\x04kind\x12\x18\n" +
@@ -7485,7 +7537,8 @@ const file_object_proto_rawDesc = "" +
 	"\x04size\x18\x04 \x01(\x04R\x04size\x12\x1f\n" +
 	"\vmodified_ms\x18\x05 \x01(\x04R\n" +
 	"modifiedMs\x12\x16\n" +
-	"\x06cursor\x18\x06 \x01(\tR\x06cursor\"\x85\x01\n" +
+	"\x06cursor\x18\x06 \x01(\tR\x06cursor\x12\x19\n" +
+	"\bin_place\x18\a \x01(\bR\ainPlace\"\x85\x01\n" +
 	"\n" +
 	"ChangePage\x121\n" +
 	"\achanges\x18\x01 \x03(\v2\x17.keelhaul.object.ChangeR\achanges\x12\x16\n" +
@@ -8055,6 +8108,7 @@ func file_object_proto_init() {
 	}
 	file_object_proto_msgTypes[18].OneofWrappers = []any{}
 	file_object_proto_msgTypes[22].OneofWrappers = []any{}
+	file_object_proto_msgTypes[23].OneofWrappers = []any{}
 	file_object_proto_msgTypes[27].OneofWrappers = []any{}
 	file_object_proto_msgTypes[28].OneofWrappers = []any{}
 	file_object_proto_msgTypes[29].OneofWrappers = []any{}
