@@ -285,10 +285,10 @@ fn o_137_a_doubtful_date_stops_an_undo_only_where_it_decides() {
                 client.put(BUCKET, name, Bytes::new(), Default::default()).await.unwrap()
             };
             put(&right, "film").await;
-            skew_shard(120_000);
+            let then = moment().await;
+            skew_shard(-120_000);
             put(&right, "log").await;
             skew_shard(0);
-            let then = moment().await;
             put(&right, "film").await;
             assert!(matches!(undo(&right, under("", then)).await[..], [UndoOutcome::Restored(_)]));
             put(&right, "log").await;
