@@ -170,8 +170,8 @@ func TestP4dAPausedDownloadWhoseBytesHaveAllComeKeepsItsVersion(t *testing.T) {
 	standIns := make(chan uint64, 100)
 	s := newStore(t, through(t, func(_ bool, f *frame.Frame) bool {
 		var request pb.Request
-		if f.Type == frame.Open && proto.Unmarshal(f.Bytes, &request) == nil && request.GetGet().GetVersion() != 0 {
-			standIns <- request.GetGet().GetVersion()
+		if f.Type == frame.Open && proto.Unmarshal(f.Bytes, &request) == nil && request.GetProbe().GetKeep() != 0 {
+			standIns <- request.GetProbe().GetKeep()
 		}
 		return true
 	}))

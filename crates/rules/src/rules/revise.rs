@@ -70,11 +70,7 @@ pub(super) fn set(
     let mut new = share(view, at, &mut source.record)?;
     if edit.in_place {
         info.renumber(Version(info.version).next().0);
-        if info
-            .metadata
-            .as_ref()
-            .is_some_and(|it| *it != source.record.info.metadata.clone().unwrap_or_default())
-        {
+        if !has_same_metadata(&info, &source.record.info) {
             new.undo_number = new.undo_number.max(bucket.undo_number);
         }
         let old = versions.vacate(view, source);
@@ -92,13 +88,14 @@ pub(super) fn set(
     }
     new.info = info;
     view.put(at.object(), &new);
-    announce(
-        view,
-        (at, bucket),
-        if edit.in_place { Change::InPlace } else { Change::Put },
-        &new.info,
-    )?;
+    let change = if edit.in_place { Change::InPlace } else { Change::Put };
+    announce(view, (at, bucket), change, &new.info)?;
     Ok(Ok(ObjectInfo { copied_from, ..new.info }))
+}
+
+fn has_same_metadata(a: &ObjectInfo, b: &ObjectInfo) -> bool {
+    let none = Metadata::default();
+    a.metadata.as_ref().unwrap_or(&none) == b.metadata.as_ref().unwrap_or(&none)
 }
 
 /// What `edit` makes of `source`, but for its number.
