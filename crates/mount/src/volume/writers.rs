@@ -133,8 +133,8 @@ impl Volume {
         let mappers = self.state.lock().mappers.remove(&handle).unwrap_or_default();
         mappers.values().try_for_each(|fate| match fate().map_err(Error::of_proc)? {
             Fate::Sound => Ok(()),
-            Fate::Killed(_) => Err(KILLED),
             Fate::Hidden => Err(HIDDEN),
+            Fate::Killed(..) => Err(KILLED),
         })
     }
 
