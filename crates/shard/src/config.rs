@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use keelhaul_catalog::transport::remote::protocol::KeyHash;
 use keelhaul_model::ShardId;
 use keelhaul_model::level::{self, Formats};
 use keelhaul_model::units::{Rate, Size, Time};
@@ -177,6 +178,7 @@ impl Config {
             election_timeout,
             clock_period,
             log_cache_bytes,
+            machine: KeyHash::of(machine::boot_id().as_bytes()).0,
             secret,
             rules,
         })

@@ -1,11 +1,12 @@
 //! A shard that may have lost writes, and the storage nodes and gateways that saw them confirmed.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use keelhaul_catalog::Catalog;
 use keelhaul_catalog::transport::remote::protocol::Status;
 use keelhaul_catalog::transport::{AttemptContext, Fault, Proof, Query, ShardClient, ShardSet};
+use keelhaul_catalog::{Catalog, Waiter};
 use keelhaul_lab::one_minute::{eventually, eventually_some};
 use keelhaul_model::chunk::Owner;
 use keelhaul_model::cluster::ClusterMap;
@@ -214,6 +215,28 @@ async fn p1_h_with_two_domains_down_a_warm_leader_serves_reads_and_the_map_and_c
         gateway.read(Query::default(), confirmed()).await.ok()
     })
     .await;
+}
+
+/// The shard's clock stands still, since a read goes back only to before the writes of the present period.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn p4_b_a_read_may_precede_a_write_until_that_is_confirmed() {
+    let shard = Shard::with_witnesses(3, "clock_period = '10m'\nelection_timeout = '5s'").await;
+    let gateway = confirm_a_write(&shard).await;
+    let read = async |may_precede| {
+        let query = Query { may_precede, ..Query::keys(["k".into()]) };
+        let answer = gateway.read(query, AttemptContext { proof: Proof::Usual, ..soon() }).await;
+        answer.map(|mut it| it.values.remove(0))
+    };
+    shard.storage[..2].iter().for_each(freeze);
+    let write = Swap::set("k", None).only_if("k", SAVED);
+    write.confirm(&gateway).await.expect_err("one note is taken for enough");
+    eventually("it has committed", async || matches!(get(&gateway, "k").await, Ok(None))).await;
+
+    assert_eq!(eventually_some("it is read", async || read(true).await.ok()).await, SAVED);
+    read(false).await.expect_err("a caller that waits for a change would miss it");
+    shard.storage[0].signal(Signal::CONT);
+    assert_eq!(eventually_some("it is confirmed", async || read(false).await.ok()).await, None);
+    assert_eq!(eventually_some("it is read", async || read(true).await.ok()).await, None);
 }
 
 /// The long timeout has the leader count on the dead member for long enough to take the write.
@@ -485,7 +508,7 @@ async fn with_catalog() -> (Shard, Catalog) {
 }
 
 async fn expect_wait<T, E>(call: impl Future<Output = Result<T, E>>, complaint: &str) {
-    let answer = tokio::time::timeout(std::time::Duration::from_millis(500), call).await;
+    let answer = tokio::time::timeout(Duration::from_millis(500), call).await;
     assert!(!matches!(answer, Ok(Ok(_))), "{complaint}");
 }
 
@@ -544,7 +567,16 @@ async fn p4_b_no_leader_shows_a_version_before_its_note_and_each_shows_the_other
             shard.kill(&[shard.wait_until_healthy().await]);
         }
         eventually("another name is read", async || has(&gateway, "other").await).await;
-        expect_wait(gateway.objects().get(BUCKET, "name"), "a rollback could undo a read").await;
+        let (objects, waiter) = (gateway.objects(), &mut Waiter::default());
+        let why = "a rollback could undo a read";
+        if has_failed_over {
+            // For all that this leader knows, the last one has answered the put.
+            expect_wait(objects.get(BUCKET, "name"), why).await;
+        } else {
+            let read = tokio::time::timeout(Duration::from_secs(1), objects.get(BUCKET, "name"));
+            assert!(!matches!(read.await, Ok(Ok(Some(_)))), "{why}");
+        }
+        expect_wait(objects.get_or_follow(BUCKET, "name", waiter), why).await;
     }
     shard.storage[0].signal(Signal::CONT);
     eventually("it is read", async || has(&gateway, "name").await).await;

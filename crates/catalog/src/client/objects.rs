@@ -192,8 +192,8 @@ impl Objects<'_> {
         let (bucket, position) = buckets.locate(bucket, name, retry).await?;
         buckets.router.admit(Work::Read, &position, retry).await?;
         let query = |range: &Range| {
-            Query::keys([keys::bucket_state(&range.start, bucket.id), position.object()])
-                .with_incidental(0)
+            let keys = [keys::bucket_state(&range.start, bucket.id), position.object()];
+            Query { may_precede: waiter.is_none(), ..Query::keys(keys) }.with_incidental(0)
         };
         let (range, _, answer) =
             buckets.router.read(Destination::At(position.as_bytes()), retry, query).await?;

@@ -6,12 +6,16 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use keelhaul_catalog::transport::remote::RoundTrip;
+
 use super::{MemberId, Ping, Pong, Settings};
 
 /// A read that takes this long is stuck. Less would blame a disk for a long scan on a busy machine.
 pub(super) const STUCK_AFTER: Duration = Duration::from_secs(2);
 /// A member that has not answered for so many rounds may be dead.
 const SILENT_ROUNDS: u32 = 4;
+/// A round trip that takes this long costs more than a sync that waiting for it would save.
+const LONG_TRIP: Duration = Duration::from_millis(2);
 
 #[derive(Debug)]
 pub(super) struct Health {
@@ -27,6 +31,8 @@ pub(super) struct Health {
     pub(super) stuck_for: Duration,
     /// How long the last two writes to the log took. The shorter counts, so one slow write does not.
     syncs: [Duration; 2],
+    /// To the other members.
+    round_trip: RoundTrip,
 }
 
 #[derive(Debug)]
@@ -60,6 +66,7 @@ impl Health {
             started: now,
             peers: BTreeMap::new(),
             syncs: [Duration::ZERO; 2],
+            round_trip: RoundTrip::default(),
         }
     }
 
@@ -76,12 +83,17 @@ impl Health {
 
     pub(super) fn receive(&mut self, from: MemberId, pong: Pong, now: Instant) {
         let round_trip = (now - self.started).saturating_sub(Duration::from_micros(pong.sent_us));
+        self.round_trip.took(round_trip);
         if let Some(Allowance { own_us, left }) = self.allowances.get_mut(&from) {
             // The clock of a member that has restarted begins again.
             let passed = Duration::from_micros(pong.own_us.saturating_sub(*own_us));
             (*own_us, *left) = (pong.own_us, left.saturating_add(passed).min(self.most_allowance));
         }
         self.peers.insert(from, Peer { round_trip, pong, rounds: 0 });
+    }
+
+    pub(super) fn are_trips_long(&self) -> bool {
+        self.round_trip.get() >= LONG_TRIP
     }
 
     pub(super) fn synced(&mut self, took: Duration) {
@@ -176,6 +188,7 @@ mod tests {
             election_timeout: Duration::from_millis(500),
             clock_period: Duration::from_secs(1),
             log_cache_bytes: 0,
+            machine: 0,
             secret: [0; 32],
             rules: keelhaul_catalog::evaluate::evaluate,
         };

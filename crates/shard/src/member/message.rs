@@ -112,6 +112,12 @@ pub struct Pong {
     /// An operator has told the sender that no disk was put back, and no member has linked to it since.
     #[prost(bool, tag = "11")]
     pub has_word: bool,
+    /// How late the sender's machine has lately woken it, on average.
+    #[prost(uint64, optional, tag = "12")]
+    pub drag_us: Option<u64>,
+    /// See [`Settings::machine`](super::Settings::machine).
+    #[prost(fixed64, tag = "13")]
+    pub machine: u64,
 }
 
 /// See [`Pong::adrift`].

@@ -5,6 +5,7 @@
 //! simulator are two such drivers, so both run the same code.
 
 mod consensus;
+mod drag;
 mod health;
 mod leap;
 mod log;
@@ -18,6 +19,7 @@ mod scout;
 mod sequencer;
 mod types;
 mod unconfirmed;
+mod undo;
 mod writes;
 
 use std::collections::VecDeque;
@@ -30,6 +32,7 @@ use keelhaul_model::note::{Order, Standing};
 use raft::eraftpb::Entry;
 
 use self::consensus::{Consensus, ELECTION_TICKS};
+use self::drag::Drag;
 use self::health::{Health, STUCK_AFTER, micros};
 use self::leap::{Crew, Leap};
 use self::log::Log;
@@ -89,6 +92,7 @@ pub struct Member<S, L: LogReader, C> {
     /// The age then of the oldest write to the log that was under way.
     writing_for: Duration,
     health: Health,
+    drag: Drag,
     usage: DiskUsage,
     /// When its store last got a new reading of the shard's clock, or was opened.
     clock_moved: Instant,
@@ -117,6 +121,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         Ok(Self {
             consensus: Consensus::new(&settings, run, log, applied.index),
             health: Health::new(&settings, now),
+            drag: Drag::new(settings.machine, now),
             settings,
             store,
             sequencer: None,
@@ -175,6 +180,8 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
                     vouches,
                     adrift: self.adrift(),
                     has_word: self.has_word,
+                    drag_us: Some(micros(self.drag.reported(now))),
+                    machine: self.settings.machine,
                 };
                 self.actions.push(Action::Send(from, Message::Pong(pong)));
             }
@@ -296,6 +303,22 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         successor.inspect(|id| raft.hand_over(*id)).is_some()
     }
 
+    /// The driver had nothing to do until its [next wake](Self::next_wake), and has been woken this long after that.
+    pub fn woke(&mut self, late: Duration, now: Instant) {
+        self.drag.woke(late, now);
+        if !self.sequencer.as_ref().is_some_and(|it| it.prover.is_open()) {
+            return;
+        }
+        let (sync_time, raft) = (self.sync_time(now), &self.consensus.raft);
+        let followers = self.health.pongs().filter(|(id, _)| raft.is_replicating_to(*id));
+        if raft.can_propose()
+            && let Some(id) =
+                self.drag.successor(followers, || self.health.commit_time(sync_time), now)
+        {
+            self.consensus.raft.hand_over(id);
+        }
+    }
+
     /// A caller says that this member would serve it better than the leader does.
     pub fn hear_complaint(&mut self, complaint: Complaint, now: Instant) {
         self.count_quiet_ticks(now);
@@ -329,6 +352,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             {
                 continuity.restore();
             }
+            prover.take_turns(self.health.are_trips_long());
             prover.is_unbroken = continuity.is_unbroken();
             let needed = self.settings.securing();
             prover.spread = self.consensus.raft.spread(needed);
@@ -531,6 +555,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
         // This comes before applying, since the entries of a later term are not this sequencer's.
         let (leads, term) = (self.consensus.raft.is_leader(), self.consensus.term());
         if let Some(ended) = self.sequencer.take_if(|it| !leads || it.term != term) {
+            self.unconfirmed.deposed();
             ended.abandon(now, &mut self.actions);
         }
         if self.consensus.raft.has_work() {
@@ -678,7 +703,7 @@ impl<S: Store, L: LogReader, C> Member<S, L, C> {
             payload.trim = Some(self.index_to_trim());
         }
         if let Some(sequencer) = &mut self.sequencer {
-            self.consensus.raft.propose(sequencer.proposed(payload));
+            self.consensus.raft.propose(sequencer.proposed(payload, &self.unconfirmed));
         }
         Ok(())
     }

@@ -6,6 +6,7 @@ use std::collections::{HashMap, VecDeque};
 use bytes::Bytes;
 use keelhaul_catalog::evaluate::{Context, Effect, Keys};
 
+use super::undo::Replaced;
 use super::{DiskError, Settings, Store};
 
 /// The most entries that stay in the overlay after they were applied. Keys that were prefetched before
@@ -106,6 +107,29 @@ impl Overlay {
         self.bytes += size;
     }
 
+    /// Notes what a command's `effect` replaces, before that is [recorded](Self::record). It reads no disk.
+    pub(super) fn note_replaced(&self, effect: &Effect, read: &Prefetched, into: &mut Replaced) {
+        match effect {
+            Effect::Put(key, _) | Effect::Delete(key) => {
+                into.record(key, || self.in_memory(key, self.usable(read)).cloned());
+            }
+            Effect::DeleteSpan(..) | Effect::Ingest(_) => into.is_final = true,
+        }
+    }
+
+    fn in_memory<'a>(
+        &'a self,
+        key: &[u8],
+        prefetched: Option<&'a Prefetched>,
+    ) -> Option<&'a Option<Bytes>> {
+        self.values.get(key).map(|(_, value)| value).or_else(|| prefetched?.values.get(key))
+    }
+
+    /// Only if the overlay has every change since they were read.
+    fn usable<'a>(&self, prefetched: &'a Prefetched) -> Option<&'a Prefetched> {
+        Some(prefetched).filter(|it| it.index >= self.since)
+    }
+
     /// Forgets what the store holds, now that it has `applied` so much.
     pub(super) fn forget(&mut self, applied: u64) {
         self.since = self.since.max(applied.saturating_sub(KEPT_ENTRIES));
@@ -125,15 +149,13 @@ impl Overlay {
 
     /// The keys for one command.
     pub(super) fn over<'a, S>(&'a self, prefetched: &'a Prefetched, store: &'a S) -> Layers<'a, S> {
-        let prefetched = Some(prefetched).filter(|it| it.index >= self.since);
-        Layers { overlay: self, prefetched, store, failure: None }
+        Layers { overlay: self, prefetched: self.usable(prefetched), store, failure: None }
     }
 }
 
 /// An overlay, over prefetched keys, over a store.
 pub(super) struct Layers<'a, S> {
     overlay: &'a Overlay,
-    /// Only if the overlay has every change since they were read.
     prefetched: Option<&'a Prefetched>,
     store: &'a S,
     pub(super) failure: Option<DiskError>,
@@ -141,8 +163,7 @@ pub(super) struct Layers<'a, S> {
 
 impl<S: Store> Keys for Layers<'_, S> {
     fn get(&mut self, key: &[u8]) -> Option<Bytes> {
-        let changed = self.overlay.values.get(key).map(|(_, value)| value);
-        match changed.or_else(|| self.prefetched?.values.get(key)) {
+        match self.overlay.in_memory(key, self.prefetched) {
             Some(value) => value.clone(),
             None => self.store.get(key).map_err(|error| self.failure = Some(error)).ok()?,
         }

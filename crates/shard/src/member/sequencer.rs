@@ -18,7 +18,8 @@ use keelhaul_model::Term;
 use super::message::Payload;
 use super::overlay::Overlay;
 use super::proof::Prover;
-use super::{Action, Applied, Call, CallError, DiskError, Settings, Store};
+use super::undo::Replaced;
+use super::{Action, Applied, Call, CallError, DiskError, Settings, Store, Unconfirmed};
 
 /// With more, a command waits less for its entry to leave. With fewer, entries are larger, and each
 /// costs every member a sync and two messages.
@@ -47,6 +48,8 @@ pub(super) struct Sequencer<C> {
 struct Proposal<C> {
     index: u64,
     is_tick: bool,
+    /// Until it is proposed.
+    replaced: Replaced,
     answers: Vec<Answer<C>>,
 }
 
@@ -157,7 +160,7 @@ impl<C> Sequencer<C> {
             quota_bytes: inputs.quota_bytes,
         };
 
-        let (mut answers, mut bytes, mut count) = (Vec::new(), 0, 0);
+        let (mut answers, mut replaced, mut bytes, mut count) = (vec![], Replaced::default(), 0, 0);
         while let Some(call) = waiting.pop_front_if(|call| {
             bytes < ENTRY_BYTES
                 && count < ENTRY_COMMANDS
@@ -174,6 +177,7 @@ impl<C> Sequencer<C> {
                 let evaluated = (settings.rules)(command, &mut keys, &context);
                 keys.failure.map_or(Ok(()), Err)?;
                 for effect in evaluated.effects {
+                    self.overlay.note_replaced(&effect, &call.prefetched, &mut replaced);
                     self.overlay.record(index, &effect);
                     bytes += payload.push(effect);
                 }
@@ -186,7 +190,7 @@ impl<C> Sequencer<C> {
         if count > 1 {
             payload.drop_overwritten();
         }
-        self.in_flight.push_back(Proposal { index, is_tick, answers });
+        self.in_flight.push_back(Proposal { index, is_tick, replaced, answers });
         Ok(Some(payload))
     }
 
@@ -197,15 +201,20 @@ impl<C> Sequencer<C> {
         let is_tick = payload.clock_ms.is_some();
         self.clock_ms = payload.clock_ms.unwrap_or(self.clock_ms);
         self.next_tick.take_if(|_| is_tick);
-        self.in_flight.push_back(Proposal { index, is_tick, answers: Vec::new() });
+        let mut replaced = Replaced::default();
+        replaced.is_final = payload.has_effects();
+        self.in_flight.push_back(Proposal { index, is_tick, replaced, answers: Vec::new() });
         Ok(())
     }
 
     /// Gives the data of the entry that has just been evaluated.
-    pub(super) fn proposed(&mut self, payload: Payload) -> Vec<u8> {
-        let answers = self.in_flight.back_mut().map_or(&mut [][..], |it| &mut it.answers);
+    pub(super) fn proposed(&mut self, payload: Payload, unconfirmed: &Unconfirmed) -> Vec<u8> {
+        let Proposal { index, replaced, answers, .. } =
+            self.in_flight.back_mut().expect("an entry has been evaluated");
         let is_awaited = answers.iter().any(|answer| answer.proof != Proof::None);
         let is_unawaited = answers.iter().any(Answer::is_unawaited);
+        replaced.is_final |= is_unawaited;
+        unconfirmed.proposed(*index, self.clock_ms, std::mem::take(replaced));
         let data = self.prover.proposed(payload, self.clock_ms, (is_awaited, is_unawaited));
         // Even an answer that changes nothing may rest on an earlier write, as a repeat's does.
         for answer in answers {

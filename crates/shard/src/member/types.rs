@@ -35,6 +35,8 @@ pub struct Settings {
     /// How much of the log's end is kept in memory. More lets a follower that paused for longer catch
     /// up without the leader reading its disk. A leader keeps as much again of those entries' effects.
     pub log_cache_bytes: u64,
+    /// The same for members that share a machine's cores.
+    pub machine: u64,
     /// Random. The ids of its reigns are drawn from it, and the key of a shard that it opens first.
     pub secret: [u8; 32],
     /// The catalog's rules.

@@ -15,6 +15,7 @@ use keelhaul_catalog::transport::remote::protocol::{Found, Query};
 use parking_lot::RwLock;
 
 use super::Applied;
+use super::undo::{Replaced, Undo};
 
 /// Beyond this much memory, it forgets the keys, and all count as unconfirmed.
 const MAX_BYTES: usize = 2 << 20;
@@ -32,6 +33,8 @@ struct Keys {
     /// Which keys the entries up to here wrote is not known.
     unknown: u64,
     settled: u64,
+    /// Empty unless this member leads.
+    undo: Undo,
 }
 
 impl Unconfirmed {
@@ -50,6 +53,23 @@ impl Unconfirmed {
         keys.unknown > keys.settled
             || is_in_span
             || query.essential_keys().any(|key| keys.written.contains_key(&**key))
+    }
+
+    /// Changes what was `found` to what it was before those keys were written, and says whether it could. The store
+    /// had `applied` so much before it was read.
+    pub fn rewind(&self, applied: &Applied, query: &Query, found: &mut Found) -> bool {
+        let keys = self.0.read();
+        keys.undo.rewind(keys.settled, (applied.position.index, applied.clock_ms), query, found)
+    }
+
+    /// This member proposes an entry, at this time of the shard's clock.
+    pub(super) fn proposed(&self, index: u64, clock_ms: u64, replaced: Replaced) {
+        self.0.write().undo.push(index, clock_ms, replaced);
+    }
+
+    /// It no longer leads, so other entries may take the places of those.
+    pub(super) fn deposed(&self) {
+        self.0.write().undo = Undo::default();
     }
 
     /// A store that has got so far is about to be used.
@@ -83,6 +103,7 @@ impl Unconfirmed {
             let freed = keys.written.extract_if(.., |_, written| *written <= index);
             keys.bytes -= freed.map(|(key, _)| key.len() + BYTES_PER_KEY).sum::<usize>();
             keys.settled = index;
+            keys.undo.settle(index);
         }
     }
 }

@@ -58,11 +58,14 @@ impl<E: Engine> Driver<E> {
         mut inbox: mpsc::Receiver<Event<E>>,
         shutdown: Shutdown,
     ) -> Result<(), DiskError> {
-        let (mut events, mut stop_by) = (Vec::new(), None);
+        let (mut events, mut stop_by, mut due) = (Vec::new(), None, None);
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut stopping = std::pin::pin!(shutdown.cancelled());
         loop {
             let now = Instant::now();
+            if let Some(late) = due.take().and_then(|due| now.checked_duration_since(due)) {
+                self.member.woke(late, now);
+            }
             for event in events.drain(..) {
                 self.handle(event, now)?;
             }
@@ -89,6 +92,8 @@ impl<E: Engine> Driver<E> {
             if timer.deadline() != wake.into() {
                 timer.as_mut().reset(wake.into());
             }
+            // Its own work is no fault of the machine's.
+            due = Some(wake.max(Instant::now()));
             tokio::select! {
                 biased;
                 _ = inbox.recv_many(&mut events, INBOX_EVENTS) => {}

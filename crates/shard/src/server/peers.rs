@@ -82,7 +82,9 @@ impl Peers {
     }
 
     pub(super) fn send(&self, to: MemberId, message: Message) {
-        let _ = self.get(to).map(|peer| peer.outbox.try_send(message));
+        if let Some(peer) = self.get(to) {
+            _ = peer.outbox.try_send(message);
+        }
     }
 
     pub(super) fn connection(&self, to: MemberId) -> Option<Connection> {

@@ -426,7 +426,10 @@ impl<E: Engine> Run<E> {
         } else if terms.proof == Proof::Usual && session.serves_clients {
             // To wait here would hold up the rest of the batch, and the batches behind it.
             for (found, query) in found.iter_mut().zip(&read.queries) {
-                if self.unconfirmed.affects(query, found) {
+                if self.unconfirmed.affects(query, found)
+                    && !(query.may_precede
+                        && self.unconfirmed.rewind(&status.applied, query, found))
+                {
                     *found = Found { is_withheld: true, ..Found::default() };
                 }
             }

@@ -31,6 +31,9 @@ const REDIAL: Duration = Duration::from_millis(30);
 const LONGEST: Duration = Duration::from_secs(1);
 /// Connections to the witnesses are kept for this long after a trial, for the next.
 const LINGER: Duration = Duration::from_secs(10);
+/// An open shard needs only a few of its witnesses. So a trial first asks those that passed the last one, and one more.
+/// It asks the rest after this long. Longer would make a dead witness look like a slow leader, for one trial.
+const ASK_ALL_AFTER: Duration = Duration::from_millis(40);
 
 /// The dial of each witness, by its address, and when that began.
 type Dials = HashMap<String, (Instant, Shared<BoxFuture<'static, Option<Line>>>)>;
@@ -62,7 +65,7 @@ impl<E: Engine> Run<E> {
     }
 
     pub(super) async fn hold_trials(self: Arc<Self>) {
-        let (mut dials, mut due) = (Dials::new(), Instant::now());
+        let (mut dials, mut reached, mut due) = (Dials::new(), Vec::new(), Instant::now());
         loop {
             tokio::select! {
                 biased;
@@ -74,8 +77,8 @@ impl<E: Engine> Run<E> {
             }
             let began = Instant::now();
             let trial = async {
-                let (waited, has_witnesses) =
-                    tokio::join!(self.reaches_majority(), self.reaches_witnesses(&mut dials));
+                let witnesses = self.reaches_witnesses(&mut dials, &mut reached);
+                let (waited, has_witnesses) = tokio::join!(self.reaches_majority(), witnesses);
                 waited.filter(|_| has_witnesses)
             };
             let is_fit = self.status.read().is_fit;
@@ -95,7 +98,12 @@ impl<E: Engine> Run<E> {
     }
 
     /// A shard that is open needs enough of them to confirm a write. One that is not must hear nearly all.
-    async fn reaches_witnesses(self: &Arc<Self>, dials: &mut Dials) -> bool {
+    /// `reached` has the addresses of those that answered the last trial in time, and then of those that answer this one.
+    async fn reaches_witnesses(
+        self: &Arc<Self>,
+        dials: &mut Dials,
+        reached: &mut Vec<String>,
+    ) -> bool {
         let (lists, is_open) = (self.witness_lists().await, self.status.read().is_opened);
         let nodes = HashMap::<_, _>::from_iter(
             lists.iter().flat_map(|list| &list.nodes).map(|node| (&node.address, node)),
@@ -104,18 +112,24 @@ impl<E: Engine> Run<E> {
             let is_broken = dial.peek().is_some_and(|it| !it.as_ref().is_some_and(Line::is_usable));
             nodes.contains_key(address) && !(is_broken && began.elapsed() >= REDIAL)
         });
-        let mut echoes = FuturesUnordered::new();
+        let (mut echoes, mut first) = (FuturesUnordered::new(), std::mem::take(reached));
+        let has_few = is_open && !first.is_empty();
+        let mut all = lists.iter().flat_map(|list| &list.nodes);
+        first.extend(all.find(|it| !first.contains(&it.address)).map(|it| it.address.clone()));
         for node in lists.iter().flat_map(|list| &list.nodes) {
             let dial = || (Instant::now(), self.dial_for_trials(node.clone()));
             let connection = dials.entry(node.address.clone()).or_insert_with(dial).1.clone();
+            let is_held_back = has_few && !first.contains(&node.address);
             echoes.push(async move {
+                if is_held_back {
+                    sleep(ASK_ALL_AFTER).await;
+                }
                 let echo = self.take_step(&connection.await?, Step::Echo(0)).await;
                 matches!(echo, Ok(Heard::Echoed(_))).then_some(&node.address)
             });
         }
-        let mut reached = Vec::new();
         loop {
-            let is_reached = |node: &Witness| reached.contains(&&node.address);
+            let is_reached = |node: &Witness| reached.contains(&node.address);
             if lists
                 .iter()
                 .all(|it| it.confirms(is_reached) && (is_open || it.is_enough(is_reached)))
@@ -123,7 +137,7 @@ impl<E: Engine> Run<E> {
                 return true;
             }
             let Some(echo) = echoes.next().await else { return false };
-            reached.extend(echo);
+            reached.extend(echo.cloned());
         }
     }
 

@@ -171,6 +171,7 @@ impl World {
                     election_timeout: ELECTION_TIMEOUT,
                     clock_period: Duration::from_secs(1),
                     log_cache_bytes: 1 << 20,
+                    machine: 0,
                     secret: std::array::from_fn(|_| self.rng.u8(..)),
                     rules: process::rules,
                 };

@@ -123,6 +123,7 @@ impl World {
             election_timeout: self.plan.timeout,
             clock_period: self.plan.clock_period,
             log_cache_bytes: 16 << 20,
+            machine: 0,
             secret: [seat as u8; 32],
             rules: rules::observed,
         }

@@ -19,6 +19,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::memory::Memory;
 use super::protocol::{Hello, Proof, Request, Response, Status, explain};
+use super::round_trip::RoundTrip;
 use super::trial::Trials;
 use crate::timers::{POLL, SILENT_AFTER, SUSPECT_AFTER};
 use crate::transport::Fault;
@@ -27,6 +28,10 @@ use crate::transport::Fault;
 const SERVER_NAME: &str = "catalog.keelhaul";
 /// Trying a slow witness again delays a few reads by a millisecond, and nothing is gained by it.
 const COOLDOWNS: RangeInclusive<Duration> = Duration::from_secs(2)..=Duration::from_secs(60);
+/// The times after which a leader is doubted suit round trips up to this long. Beyond it they grow in proportion, up
+/// to so many times.
+const SHORT_TRIP: Duration = Duration::from_micros(2500);
+const MOST_STRETCH: f64 = 5.0;
 
 pub(super) struct Members {
     dialer: Dialer,
@@ -37,6 +42,8 @@ pub(super) struct Members {
     sought_since: Mutex<Option<Instant>>,
     pub(super) memory: Memory,
     pub(super) trials: Trials,
+    /// To the witnesses of reads, so that a slow leader does not lengthen it.
+    pub(super) round_trip: RoundTrip,
 }
 
 pub(super) struct Member {
@@ -100,13 +107,18 @@ impl Members {
             addresses.iter().map(member).collect(),
             Hello { shard, is_client: true, brings_notes: false }.encode_to_vec(),
         );
-        let (route, sought_since, trials) = Default::default();
-        Arc::new(Self { dialer, hello: hello.into(), all, route, sought_since, memory, trials })
+        let ((route, sought_since, trials, round_trip), hello) = (Default::default(), hello.into());
+        Arc::new(Self { dialer, hello, all, route, sought_since, memory, trials, round_trip })
     }
 
     /// How many members the shard has, by the word of one. The list of addresses may have others.
     pub(super) fn size(&self, index: usize) -> usize {
         self.all[index].status.lock().as_ref().map_or(self.all.len(), |it| it.size as usize)
+    }
+
+    /// A `time` that suits a fast network, for this one. Where all members are far, it shows no fault that the leader is.
+    pub(super) fn stretch(&self, time: Duration) -> Duration {
+        time.mul_f64(self.round_trip.get().div_duration_f64(SHORT_TRIP).clamp(1.0, MOST_STRETCH))
     }
 
     pub(super) fn current_route(&self) -> Option<Route> {
@@ -181,7 +193,7 @@ impl Members {
     ) -> Result<T, Fault> {
         let began = Instant::now();
         let watch = async {
-            let suspect_at = began + SUSPECT_AFTER;
+            let suspect_at = began + self.stretch(SUSPECT_AFTER);
             sleep(POLL).await;
             // A follower that takes over still waits for the leader to which it passed the work.
             let has_moved = |now: &Option<Route>| {

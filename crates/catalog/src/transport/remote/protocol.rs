@@ -250,6 +250,10 @@ pub struct Query {
     /// change them, so the answer does not wait for [their notes](Proof::Usual).
     #[prost(uint64, tag = "3")]
     pub incidental: u64,
+    /// The answer may be from before the writes that are not confirmed, and then need not wait for them. That does not
+    /// suit a caller who has been told that a key has changed, and would not be told again.
+    #[prost(bool, tag = "5")]
+    pub may_precede: bool,
     /// The span's rows that do not pass it are left out, though they count towards its limit.
     #[prost(message, optional, boxed, tag = "20")]
     pub sieve: Option<Box<Sieve>>,

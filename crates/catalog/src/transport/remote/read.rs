@@ -77,7 +77,10 @@ impl Reader {
         let usual = members.size(leader) / 2;
         let Some((usual, others)) = candidates.split_at_checked(usual) else { return Ok(None) };
 
-        let ask = |&index: &usize| async move { (index, members.send(index, question).await) };
+        let ask = |&index: &usize| async move {
+            let (began, answer) = (Instant::now(), members.send(index, question).await);
+            (index, answer.inspect(|_| members.round_trip.took(began.elapsed())))
+        };
         let mut asked = SmallUnordered::default();
         asked.extend(usual.iter().map(ask));
         let (mut read, mut heard) = (std::pin::pin!(members.send(leader, request)), Vec::new());

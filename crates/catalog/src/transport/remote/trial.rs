@@ -113,12 +113,13 @@ impl Trials {
     }
 
     /// The leader has passed a trial that `took` so long, and `lag` of that was spent waiting for its cores.
-    fn leader_passed(&self, route: Route, took: Duration, lag: Duration) {
+    /// It adds to a streak if the rest is `slow`.
+    fn leader_passed(&self, route: Route, took: Duration, lag: Duration, slow: Duration) {
         let streak = &mut *self.streak.lock();
         let new = Streak { route, began: Instant::now(), count: 0, fastest: took };
         let old = streak.filter(|it| it.route == route).unwrap_or(new);
         let count = if lag < STARVED { old.count + 1 } else { old.count.saturating_sub(1) };
-        *streak = (took >= SURELY_SLOW.1 + lag.max(self.excuse()) && count > 0).then_some(Streak {
+        *streak = (took >= slow + lag.max(self.excuse()) && count > 0).then_some(Streak {
             count,
             fastest: old.fastest.min(took),
             ..old
@@ -166,7 +167,7 @@ impl Members {
         let began = Instant::now();
         let record = &Mutex::new(Record { last_pass: None, began });
         let rivals = async {
-            sleep(TIMELY).await;
+            sleep(self.stretch(TIMELY)).await;
             let rivals = (0..self.all.len()).filter(|it| route.is_relay || *it != route.member);
             select_all(rivals.map(|rival| Box::pin(self.try_rival(rival, route, record)))).await.0
         };
@@ -191,18 +192,19 @@ impl Members {
         loop {
             let began = Instant::now();
             let lag = if route.is_relay { None } else { self.try_member(route.member, None).await };
-            lag.inspect(|lag| self.trials.leader_passed(route, began.elapsed(), *lag));
+            let [timely, slow, spacing] = [TIMELY, SURELY_SLOW.1, POLL].map(|it| self.stretch(it));
+            lag.inspect(|lag| self.trials.leader_passed(route, began.elapsed(), *lag, slow));
             let is_slow = self.trials.surely_slow(route).is_some();
             match lag {
                 Some(lag) if lag >= STARVED && !is_slow => return Err(Starved),
                 Some(_) => record.lock().last_pass = Some((Instant::now(), began.elapsed())),
                 None => {}
             }
-            lacking = if lag.is_some() && began.elapsed() <= TIMELY { lacking - 1 } else { PASSES };
+            lacking = if lag.is_some() && began.elapsed() <= timely { lacking - 1 } else { PASSES };
             if lacking == 0 {
                 return Ok(());
             }
-            sleep_until(began + POLL).await;
+            sleep_until(began + spacing).await;
         }
     }
 

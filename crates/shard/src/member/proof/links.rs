@@ -32,6 +32,9 @@ pub(super) struct Links {
     first: usize,
     visits: usize,
     next_visit: Instant,
+    /// Notes go to nodes that have none under way, so that none waits for the one before it. Each entry then costs
+    /// three nodes a sync, which is worth it only if round trips are long.
+    pub(super) takes_turns: bool,
 }
 
 pub(super) struct Link {
@@ -80,6 +83,11 @@ impl Link {
         !matches!(self.stage, Stage::Resting { .. } | Stage::Asking)
     }
 
+    /// The index of the last write that it has been sent a note of.
+    fn sent(&self) -> u64 {
+        if let Stage::Keeping { through, .. } = self.stage { through } else { self.noted }
+    }
+
     fn is_late(&self, now: Instant) -> bool {
         self.was_late || matches!(self.stage, Stage::Keeping { since, .. } if now > since + LATE)
     }
@@ -94,6 +102,7 @@ impl Links {
             first,
             visits: 0,
             next_visit: now,
+            takes_turns: false,
         }
     }
 
@@ -229,7 +238,7 @@ impl Links {
         now: Instant,
         actions: &mut Vec<Action<C>>,
     ) {
-        let holders = BTreeSet::from_iter(lists.flat_map(|list| self.holders(list, now)));
+        let holders = BTreeSet::from_iter(lists.flat_map(|list| self.holders(list, through, now)));
         let visited = (now >= self.next_visit).then(|| {
             (self.visits, self.next_visit) = (self.visits + 1, now + VISIT_EVERY);
             self.visits % self.all.len().max(1)
@@ -266,13 +275,21 @@ impl Links {
         }
     }
 
-    /// The names of the nodes that get every note.
-    fn holders<'a>(&self, list: &'a WitnessList, now: Instant) -> Vec<&'a str> {
+    /// The names of the nodes that are to get a note of the writes up to `through`.
+    fn holders<'a>(&self, list: &'a WitnessList, through: u64, now: Instant) -> Vec<&'a str> {
         let mut nodes = Vec::from_iter(list.by_domain());
         nodes.rotate_left(self.first % list.nodes.len().max(1));
         nodes.retain(|(node, _)| self.is(node, |link| link.noted > 0));
         nodes.sort_by_cached_key(|(node, _)| {
-            (self.is(node, |link| link.is_late(now)), node.spinning)
+            let link = &self.all[&node.name];
+            let (is_late, is_busy) = (link.is_late(now), link.stage != Stage::Ready);
+            match self.takes_turns {
+                // On such a network every link is late now and then.
+                true => {
+                    [is_late && is_busy, node.spinning, link.sent() < through, is_busy, is_late]
+                }
+                false => [is_late, node.spinning, false, false, false],
+            }
         });
         let mut domains = BTreeSet::new();
         nodes.retain(|(_, domain)| domains.insert(*domain));

@@ -200,6 +200,11 @@ impl Prover {
         if has_archive { self.backlog.archived(&self.applied).through } else { u64::MAX }
     }
 
+    /// See [`Links::takes_turns`].
+    pub(super) fn take_turns(&mut self, takes_turns: bool) {
+        self.links.takes_turns = takes_turns;
+    }
+
     pub(super) fn is_open(&self) -> bool {
         matches!(self.phase, Phase::Open { .. })
     }
