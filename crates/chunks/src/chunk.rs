@@ -31,7 +31,7 @@ use crate::held_back::{are_backed_up, await_together, is_network_full};
 use crate::linger::{LINGER, is_slow};
 use crate::node::{CaughtUp, Node, recent_latency};
 use crate::patience::Patience;
-use crate::quorum::SealRule;
+use crate::quorum::{LastCopies, SealRule};
 use crate::scope::RequestScope;
 use crate::timers::{DEAD_AFTER, POLL, STALL, SUSPECT_AFTER};
 use crate::topology::Topology;
@@ -103,7 +103,7 @@ impl Destination {
         blocks: Vec<Block>,
         priority: Priority,
         is_new_work: bool,
-    ) -> Result<Chunk, Error> {
+    ) -> Result<(Chunk, LastCopies), Error> {
         let (mut tries, StorageClient { shared, scope, .. }) = (0, &self.storage);
         loop {
             let topology = self.storage.topology();
@@ -145,7 +145,7 @@ impl Destination {
         origin: BlockPosition,
         blocks: &[Block],
         priority: Priority,
-    ) -> Result<Chunk, Error> {
+    ) -> Result<(Chunk, LastCopies), Error> {
         let mut chunk = self.new_chunk(group, Scheme::Copies, origin);
         grow(&mut chunk, blocks);
         let (group, step) =
@@ -163,17 +163,17 @@ impl Destination {
             is_bulk,
             linger: Duration::ZERO,
         };
-        self.storage.seal(rule, seals).await.map(|()| chunk)
+        self.storage.seal(rule, seals).await.map(|last| (chunk, last))
     }
 
     /// Waits for the `first` offer. If that is late, it makes another to a group that can do without the late
     /// nodes, and takes whichever succeeds. The other chunk is never named, and so is collected.
-    async fn hedged<F: Future<Output = Result<Chunk, Error>>>(
+    async fn hedged<T, F: Future<Output = Result<T, Error>>>(
         &self,
         (topology, first_group): (&Topology, GroupId),
         mut first: Pin<&mut F>,
         offer: impl Fn(GroupId, Vec<Arc<Node>>) -> F,
-    ) -> Result<Chunk, Error> {
+    ) -> Result<T, Error> {
         let (StorageClient { shared, scope, .. }, began) = (&self.storage, Instant::now());
         let hedging = &shared.write_hedging;
         let (late, overdue, group) = loop {
@@ -197,7 +197,7 @@ impl Destination {
             }
             Either::Right((Ok(chunk), _)) => {
                 let late = late.into_iter().filter_map(|id| topology.node(id).ok());
-                late.for_each(|node| node.seal_was_late(overdue));
+                late.for_each(|node| node.seal_was_late(overdue, began));
                 Ok(chunk)
             }
             Either::Left((Err(_), second)) => second.await,
@@ -491,7 +491,7 @@ impl OpenChunk {
             late_timeout = lag.saturating_sub(Box::pin(together).await);
         }
         let (mut tries, began) = (0, Instant::now());
-        loop {
+        let last_copies = loop {
             // The group may have changed since the chunk was opened.
             let topology = storage.topology();
             let group = topology.group(self.chunk.group)?;
@@ -505,7 +505,7 @@ impl OpenChunk {
                 if self.pieces.is_some() { coded_quorum(self.scheme()) } else { topology.quorum() };
             let rule = SealRule { group, quorum, late_timeout, is_bulk, linger };
             match storage.seal(rule, Vec::from_iter(seals).into_iter()).await {
-                Ok(()) => break,
+                Ok(last_copies) => break last_copies,
                 Err(error) if error.kind == ErrorKind::StaleEpoch && tries + 1 < MAX_TRIES => {
                     tries += 1;
                     storage.await_map_after(topology.map.epoch).await;
@@ -517,7 +517,8 @@ impl OpenChunk {
                 }
                 Err(error) => return Err(topology.explain(self.chunk.group, error)),
             }
-        }
+        };
+        last_copies.wait().await;
         self.sealed = true;
         Ok(self.chunk)
     }

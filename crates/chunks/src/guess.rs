@@ -23,9 +23,12 @@ use crate::wanted::Wanted;
 
 const BLOCKS: u32 = SMALL_BYTES as u32 / BLOCK_SIZE as u32;
 
-/// Guesses wait in no queue, so this bounds what they take from other requests. With more gets than this
-/// under way, a round trip is the least of their wait.
-const MAX_UNDER_WAY: usize = 8;
+/// Guesses wait in no queue, so this bounds what they take from other requests. It is enough for a thousand gets a
+/// second where the catalog is 20 ms away.
+const MAX_UNDER_WAY: usize = 32;
+
+/// A chunk is committed about so many round trips after its seal.
+const COMMIT_TRIPS: u32 = 2;
 
 /// A guess that is used pays for so many more, so guessing goes on while one in so many is used. Otherwise
 /// only one get in `GETS_PER_TRIAL` makes one.
@@ -108,7 +111,8 @@ impl StorageClient {
             return None;
         }
         let lease = account.try_lease(BLOCKS).filter(|lease| lease.pages() == BLOCKS)?;
-        let read = Operation::ReadLatest(ReadLatest { name: name.0, group });
+        let commit_us = (COMMIT_TRIPS * self.hedging(Priority::Small).usual()).as_micros() as u32;
+        let read = Operation::ReadLatest(ReadLatest { name: name.0, group, commit_us });
         let asked = node.line.open_connection()?.call(
             self.scope.for_step().request(read),
             Vec::new(),

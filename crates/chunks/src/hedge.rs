@@ -36,6 +36,10 @@ impl Hedging {
         self.budget.earn();
     }
 
+    pub(crate) fn usual(&self) -> Duration {
+        self.latency.lock().mean()
+    }
+
     /// How long a read runs before it is hedged, if the budget [`permits`](Self::permits).
     pub(crate) fn delay(&self) -> Duration {
         self.latency.lock().hedge_delay().min(SUSPECT_AFTER).max(self.min_delay)

@@ -94,7 +94,9 @@ pub(crate) async fn write_manifest(
         }
     }
     // A whole stream waits for this one block, whatever its own priority.
-    let chunk = destination.write_whole(origin, vec![block], Priority::Small, false).await?;
+    let (chunk, last) =
+        destination.write_whole(origin, vec![block], Priority::Small, false).await?;
+    last.wait().await;
     Ok(folded(extents, chunk))
 }
 

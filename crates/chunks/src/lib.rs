@@ -50,6 +50,7 @@ pub use layout::{FEWEST_EXTENTS, MAX_EXTENTS};
 pub use link_limit::{links_to_pay_for, most_links};
 pub use live::Tail;
 pub use lottery::Lottery;
+pub use quorum::LastCopies;
 pub use read_ahead::ReadAhead;
 pub use reader::Reader;
 pub use source::{OwnSource, Source};

@@ -156,6 +156,11 @@ impl Node {
         self.writes_in_flight.load(Relaxed)
     }
 
+    /// The same for small ones alone, which wait behind no others at this end.
+    pub(crate) fn small_write_load(&self) -> u32 {
+        self.write_load().saturating_sub(self.bulk_writes.lock().in_flight)
+    }
+
     /// How long its bulk writes have taken of late, queueing included. The mean is slow to show a queue that has
     /// just formed, so the latest counts too.
     pub(crate) fn write_time(&self) -> Duration {
@@ -219,9 +224,9 @@ impl Node {
         self.reads.was_late(Instant::now());
     }
 
-    /// A chunk has been sealed without it.
-    pub(crate) fn seal_was_late(&self, _: Overdue) {
-        self.seals.was_late(Instant::now());
+    /// A chunk has been sealed without it. Its seal `began` then.
+    pub(crate) fn seal_was_late(&self, _: Overdue, began: Instant) {
+        self.seals.was_late_since(began, Instant::now());
     }
 
     /// An upload goes on without it.

@@ -3,13 +3,14 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use futures::stream::BoxStream;
 use futures::{Stream, StreamExt};
 use keelhaul_model::cluster::Group;
 use keelhaul_model::{Error, ErrorKind};
-use keelhaul_mux::{PeerTimer, SmallUnordered, Turn};
+use keelhaul_mux::{Overdue, PeerTimer, SmallUnordered, Turn};
 use tokio::time::Instant;
 
 use crate::client::StorageClient;
@@ -39,6 +40,7 @@ struct Race {
     /// Each with whether it has yet to answer.
     nodes: Vec<(Arc<Node>, bool)>,
     synced: usize,
+    began: Instant,
     is_bulk: bool,
 }
 
@@ -68,15 +70,92 @@ impl Race {
     }
 }
 
+/// The seals of a chunk that were still under way when it had its quorum. The chunk may be committed meanwhile, but
+/// nobody may be told of success before these have had their time.
+#[derive(Default)]
+#[must_use]
+pub struct LastCopies(Option<Box<Stragglers>>);
+
+struct Stragglers {
+    storage: StorageClient,
+    race: Race,
+    calls: BoxStream<'static, (Arc<Node>, Result<(), Error>)>,
+    margin: PeerTimer,
+    /// Set once the margin has passed.
+    overdue: Option<Overdue>,
+    members: usize,
+    late_timeout: Duration,
+}
+
+impl LastCopies {
+    /// Returns when each has been synced, has failed, or is late.
+    pub(crate) async fn wait(self) {
+        self.beside(async {}).await;
+    }
+
+    /// The same, and when `work` has ended. None is late before that.
+    pub async fn beside<F: Future>(self, work: F) -> F::Output {
+        let Some(mut rest) = self.0 else { return work.await };
+        let mut work = pin!(work);
+        let output = poll_fn(|cx| {
+            _ = rest.poll(cx);
+            work.as_mut().poll(cx)
+        });
+        let output = output.await;
+        poll_fn(|cx| rest.poll(cx)).await;
+        rest.end();
+        output
+    }
+}
+
+impl Stragglers {
+    /// Ready once all have answered, or the margin has passed.
+    fn poll(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let Self { storage, race, calls, margin, overdue, .. } = self;
+        while race.waiting().next().is_some() {
+            if let Poll::Ready(Some((node, result))) = calls.poll_next_unpin(cx) {
+                _ = race.note(storage, &node, result);
+            } else {
+                if overdue.is_none() {
+                    *overdue = Some(ready!(margin.poll(cx, || race.turn())));
+                }
+                break;
+            }
+        }
+        Poll::Ready(())
+    }
+
+    /// Leaves those that have not answered to the background.
+    fn end(self) {
+        let Self { storage, race, calls, overdue, members, late_timeout, .. } = self;
+        assert!(race.synced <= members, "a node that is no member has counted");
+        let mut expected = race.synced;
+        if let Some(overdue) = overdue.filter(|_| race.waiting().next().is_some()) {
+            for node in race.waiting() {
+                node.seal_was_late(overdue, race.began);
+                storage.scope.waits.excuse(node.id);
+            }
+            if !late_timeout.is_zero() {
+                expected += race.waiting().count();
+                storage.shared.metrics.late_seals.inc();
+                let timer = PeerTimer::new(late_timeout);
+                storage.run_in_background(timer.wait(move || race.turn(), calls.count()));
+            }
+        }
+        if expected < members {
+            storage.shared.metrics.short_chunks.inc();
+        }
+    }
+}
+
 impl StorageClient {
-    /// Runs one seal for each of some nodes. Succeeds when all have synced the chunk, or when a
-    /// quorum has and the rest have failed or are late. Only the group's members count. Each seal says
-    /// how long it lingered.
+    /// Runs one seal for each of some nodes. Succeeds when a quorum has synced the chunk. Only the group's
+    /// members count. Each seal says how long it lingered.
     pub(crate) async fn seal<F>(
         &self,
         rule: SealRule<'_>,
         seals: impl Iterator<Item = (Arc<Node>, F)>,
-    ) -> Result<(), Error>
+    ) -> Result<LastCopies, Error>
     where
         F: Future<Output = Result<Duration, Error>> + Send + 'static,
     {
@@ -94,39 +173,20 @@ impl StorageClient {
                 (node, result)
             });
         }
-        let mut race = Race { nodes, synced: 0, is_bulk: rule.is_bulk };
+        let mut race = Race { nodes, synced: 0, began: Instant::now(), is_bulk: rule.is_bulk };
         let margin = self
             .scope
             .unless_expired(pin!(self.await_quorum(rule.quorum, &mut race, &mut calls)))
             .await;
-        let mut timer = PeerTimer::new(margin.ok_or_else(too_few)?? + rule.linger);
-        let overdue = poll_fn(|cx| {
-            while let Poll::Ready(answer) = calls.poll_next_unpin(cx) {
-                let Some((node, result)) = answer else { return Poll::Ready(None) };
-                _ = race.note(self, &node, result);
-            }
-            timer.poll(cx, || race.turn()).map(Some)
-        });
-        let overdue = overdue.await;
-
-        assert!(race.synced <= rule.group.members.len(), "a node that is no member has counted");
-        let mut expected = race.synced;
-        if let Some(overdue) = overdue {
-            for node in race.waiting() {
-                node.seal_was_late(overdue);
-                self.scope.waits.excuse(node.id);
-            }
-            if !rule.late_timeout.is_zero() {
-                expected += race.waiting().count();
-                self.shared.metrics.late_seals.inc();
-                let (timer, rest) = (PeerTimer::new(rule.late_timeout), Box::pin(calls.count()));
-                self.run_in_background(timer.wait(move || race.turn(), rest));
-            }
-        }
-        if expected < rule.group.members.len() {
-            self.shared.metrics.short_chunks.inc();
-        }
-        Ok(())
+        Ok(LastCopies(Some(Box::new(Stragglers {
+            margin: PeerTimer::new(margin.ok_or_else(too_few)?? + rule.linger),
+            storage: self.clone(),
+            race,
+            calls: calls.boxed(),
+            overdue: None,
+            members: rule.group.members.len(),
+            late_timeout: rule.late_timeout,
+        }))))
     }
 
     /// Gives the margin for the others. Each call ends by itself if its node does not answer.
@@ -136,7 +196,7 @@ impl StorageClient {
         race: &mut Race,
         calls: &mut (impl Stream<Item = (Arc<Node>, Result<(), Error>)> + Unpin),
     ) -> Result<Duration, Error> {
-        let (started, mut failure) = (Instant::now(), None::<Box<Error>>);
+        let (started, mut failure) = (race.began, None::<Box<Error>>);
         while race.synced + race.waiting().count() >= quorum
             && let Some((node, result)) = calls.next().await
         {

@@ -26,7 +26,7 @@ const MAX_CODED_DRAWS: usize = 128;
 /// So many are compared for a write that is late. It looks again for as long as it waits.
 const HEDGE_DRAWS: usize = 8;
 
-/// A small object leaves its home if a member has twice the writes under way of another group's, and so many
+/// A small object leaves its home if a member has twice the small writes under way of another group's, and so many
 /// more. Fewer steers writes from a busy node sooner, and makes more guesses wrong.
 const HOME_SLACK: u32 = 4;
 
@@ -176,14 +176,15 @@ impl Topology {
 
     /// Picks the group for a small object: its home, unless that is unhealthy or busy.
     pub(crate) fn choose_group_for(&self, name: NameHash) -> Result<GroupId, Error> {
-        let now = Instant::now();
-        let cost = |id: GroupId| Cost::of(self.nodes(&self.map.groups[id.index()].members), now);
-        match self.home(name).map(|home| (home, cost(home))).filter(|(_, own)| own.is_healthy()) {
+        let members = |id: GroupId| self.nodes(&self.map.groups[id.index()].members);
+        let load = |id| members(id).map(|node| node.small_write_load()).max().unwrap_or(0);
+        let is_healthy = |id: &GroupId| Cost::of(members(*id), Instant::now()).is_healthy();
+        match self.home(name).filter(is_healthy).map(|home| (home, load(home))) {
             // No other group could be idle enough to matter.
-            Some((home, own)) if own.load <= HOME_SLACK => Ok(home),
+            Some((home, own)) if own <= HOME_SLACK => Ok(home),
             Some((home, own)) => {
                 let drawn = self.choose_group(true)?;
-                Ok(if own.load <= 2 * cost(drawn).load + HOME_SLACK { home } else { drawn })
+                Ok(if own <= 2 * load(drawn) + HOME_SLACK { home } else { drawn })
             }
             None => self.choose_group(true),
         }

@@ -18,6 +18,7 @@ use crate::client::{StorageClient, for_client};
 use crate::coded::{Batch, Stripe, Striper};
 use crate::layout::{self, MAX_EXTENTS};
 use crate::live::LiveChunks;
+use crate::quorum::LastCopies;
 use crate::source::{OwnSource, Source};
 
 /// A prefix of a body that is durable.
@@ -191,11 +192,18 @@ impl Writer {
 
     /// Writes the `last` blocks, if any, and makes the whole body durable, provided that it comes
     /// to `expected`.
-    pub async fn finish(
+    pub async fn finish(self, last: Vec<Block>, expected: BodySum) -> Result<Layout, Error> {
+        let (layout, last_copies) = self.finish_early(last, expected).await?;
+        last_copies.wait().await;
+        Ok(layout)
+    }
+
+    /// The same, but it returns as soon as a small body has its quorum.
+    pub async fn finish_early(
         mut self,
         mut last: Vec<Block>,
         expected: BodySum,
-    ) -> Result<Layout, Error> {
+    ) -> Result<(Layout, LastCopies), Error> {
         if self.coding.is_some() {
             last = Box::pin(self.drain(last)).await?;
         }
@@ -220,6 +228,7 @@ impl Writer {
                 None => Ok(self.saved.layout),
             }
         };
+        let mut last_copies = LastCopies::default();
         let last = async {
             match self.open {
                 Some(mut open) => {
@@ -230,7 +239,12 @@ impl Writer {
                 None => {
                     let is_new_work = origin.offset == 0 && priority.is_small();
                     let whole = self.destination.write_whole(origin, last, priority, is_new_work);
-                    whole.await.map(Some)
+                    let (chunk, rest) = whole.await?;
+                    match is_new_work {
+                        true => last_copies = rest,
+                        false => rest.wait().await,
+                    }
+                    Ok(Some(chunk))
                 }
             }
         };
@@ -241,7 +255,7 @@ impl Writer {
             layout::push(&mut layout, chunk);
             layout::fold(&mut layout, MAX_EXTENTS, &self.destination).await.map_err(for_client)?;
         }
-        Ok(layout)
+        Ok((layout, last_copies))
     }
 
     /// Puts the rest of the body into chunks. It gives back blocks that are best written whole.

@@ -74,14 +74,17 @@ pub(crate) fn put(call: Call<'_>, mut put: Box<Put>) -> impl Future<Output = Ans
                 let (work, (sum, tag)) = (work?, end_mark(call, intake.declared)?);
                 let metadata = metadata.as_deref().map(Metadata::decode).transpose();
                 let metadata = metadata.map_err(validate::undecodable)?;
-                let (layout, ()) =
-                    tokio::join!(writer.finish(intake.blocks, sum), checkpoints.settle());
-                let body = Body { sum, layout: layout?, metadata, tag, copied_from: 0 };
-                Ok((work, Saver::of(call).check(body).await?))
+                let (written, ()) =
+                    tokio::join!(writer.finish_early(intake.blocks, sum), checkpoints.settle());
+                let (layout, last_copies) = written?;
+                let body = Body { sum, layout, metadata, tag, copied_from: 0 };
+                Ok((work, Saver::of(call).check(body).await?, last_copies))
             };
             let stored = stored.await;
             let answer = match stored {
-                Ok((work, body)) => commit(call, &write, body, work).await,
+                Ok((work, body, last_copies)) => {
+                    last_copies.beside(commit(call, &write, body, work)).await
+                }
                 Err(error) => Err(unless_decided(&write, error).await),
             };
             if let Some(error) = answer.as_ref().err().filter(|_| checkpoints.is_live()) {

@@ -109,6 +109,7 @@ struct Samples {
     load: f32,
     last_at: Option<Instant>,
     strikes: u32,
+    struck_at: Option<Instant>,
 }
 
 impl Health {
@@ -145,7 +146,17 @@ impl Health {
     /// Notes that others were much sooner. Lateness is always by comparison: when all peers are
     /// slow, the trouble is at this end, or it is an overload that avoiding one would add to.
     pub fn was_late(&self, now: Instant) {
+        self.was_late_since(now, now);
+    }
+
+    /// The same, for a request that `began` then. Those that were under way together are late together, as for one
+    /// sync, and count as one. Otherwise a single hiccup would eject any peer that is busy.
+    pub fn was_late_since(&self, began: Instant, now: Instant) {
         let mut samples = self.samples.lock();
+        if samples.struck_at > Some(began) {
+            return;
+        }
+        samples.struck_at = Some(now);
         samples.strikes = (samples.strikes + STRIKES_IF_LATE).min(STRIKE_LIMIT);
         if samples.strikes == STRIKE_LIMIT {
             self.eject(Duration::ZERO, now);
@@ -205,6 +216,17 @@ mod tests {
             }
             assert_eq!(health.is_ejected(now), is_ejected);
         }
+    }
+
+    #[test]
+    fn requests_that_are_late_together_count_as_one() {
+        let (health, began) = (health(), Instant::now());
+        for round in 0..3 {
+            let [began, now] = [round, round + 1].map(|it| began + it * SECOND / 100);
+            assert!(!health.is_ejected(began));
+            (0..100).for_each(|_| health.was_late_since(began, now));
+        }
+        assert!(health.is_ejected(began + SECOND / 2));
     }
 
     #[test]

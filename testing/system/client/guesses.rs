@@ -46,3 +46,25 @@ async fn p4_h_a_guess_is_used_only_if_the_catalog_names_its_chunk() {
     farm.client.delete(BUCKET, "thumb", Default::default()).await.unwrap();
     assert_eq!(farm.read("thumb").await, Err(ErrorKind::NotFound));
 }
+
+/// A node that is late is soon avoided, and its names then leave their homes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_third_copy_that_comes_before_the_commit_is_not_late() {
+    let (farm, body) = (Farm::replicated(|_| {}).await, random_bytes(1, KIB));
+    let (members, pause) = (farm.cluster.names("catalog"), Duration::from_millis(200));
+    let missing = || total(&farm, "late_seals") + total(&farm, "short_chunks");
+    eventually("a put has had all its copies", async || {
+        farm.put("warm", &body).await;
+        let before = missing();
+        farm.cluster.pause("storage-0");
+        members.iter().for_each(|it| farm.cluster.pause(it));
+        tokio::join!(farm.put("thumb", &body), async {
+            tokio::time::sleep(pause).await;
+            farm.cluster.resume("storage-0");
+            tokio::time::sleep(pause).await;
+            members.iter().for_each(|it| farm.cluster.resume(it));
+        });
+        missing() == before
+    })
+    .await;
+}

@@ -176,7 +176,7 @@ impl StorageService {
                 let key = append.id.try_into()?;
                 let name = latest::name_of(&append).filter(|_| context.priority.is_small());
                 let lingered = self.append(append, context, exchange).await?;
-                name.inspect(|name| self.latest.lock().insert(*name, key));
+                name.inspect(|name| self.latest.lock().insert(*name, key, Instant::now()));
                 self.watchers.wake(key);
                 return Ok(self.appended(lingered));
             }

@@ -12,6 +12,7 @@ use keelhaul_model::{BLOCK_SIZE, ColumnId, Error, ErrorKind, NameHash, Priority}
 use keelhaul_mux::Block;
 use keelhaul_queue::RequestContext;
 use prost::Message;
+use tokio::time::Instant;
 
 use super::{Exchange, StorageService};
 use crate::store::{Blocks, ChunkKey, Draft, Label, Staged, block_count};
@@ -130,11 +131,12 @@ impl StorageService {
 
     pub(super) async fn read_latest(
         &self,
-        ReadLatest { name, group }: ReadLatest,
+        ReadLatest { name, group, commit_us }: ReadLatest,
         context: &RequestContext,
         exchange: &mut Exchange,
     ) -> Result<Bytes, Error> {
-        let (key, column) = (self.latest.lock().get(NameHash(name)), ColumnId(group.0));
+        let (ago, column) = (Duration::from_micros(commit_us.into()), ColumnId(group.0));
+        let key = self.latest.lock().get(NameHash(name), ago, Instant::now());
         let Some(key) = key.filter(|key| self.store.size_of(column, *key).is_ok()) else {
             return Ok(Bytes::new());
         };
