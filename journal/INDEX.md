@@ -184,9 +184,11 @@
 - [A coded chunk's last stripe travels with its seals](last-stripe-with-the-seal.md). Half of a slow upload's requests to storage had no bytes.
 - [A slice that moves no bulk lasts for 300 us](light-slices.md). Longer slices still would save more CPU, by serving fewer requests.
 - [The commit of a slow upload could wait for company](lingering-commits.md). Nobody notices 40 ms after 18 s, and a shard would save an entry.
+- [A slow upload's seals linger on the storage nodes](lingering-seals.md). Each piece had taken two requests.
 - [A lone download starts with a wide window, and a copy reads ahead](lone-transfers.md). Both waited for round trips.
 - [A busy connection keeps its thread](one-busy-connection.md). The driver changed threads after each batch, and the connection waited for that.
 - [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.
+- [Slow streams take fewer and fuller packets](packets-of-slow-streams.md). On the farm a packet costs the same whatever its size.
 - [A gateway reads a popular chunk once, in memory that it only borrows](popular-chunks.md). A hit costs the servers under half as much as a miss.
 - [The thread that has synced writes the replies](replies-after-a-sync.md). It saves waking another thread.
 - [The rules still run twice, and a get still has a task](running-the-rules-twice.md). The second run of the rules is under 1% of a put.
@@ -398,6 +400,7 @@
 - [A gateway of 64 MiB carried less than one of 63](bugs/more-memory-carries-less.md).
 - [A gateway that is being added took a token that had just been revoked](bugs/new-gateway-takes-a-revoked-token.md).
 - [New storage nodes that were not up yet stopped all writes](bugs/nodes-that-never-came-stop-all-writes.md).
+- [One machine's wall clock passed for the cluster's](bugs/one-machines-clock-passes-for-the-clusters.md).
 - [One tenant could fill the root shard, even with a token that only reads](bugs/one-tenant-fills-the-root.md).
 - [One tenant could stop every list and every operator's call](bugs/one-tenant-stops-lists-and-revocation.md).
 - [One tenant took all the map's room for access logs](bugs/one-tenant-takes-the-room-for-logs.md).
@@ -715,6 +718,7 @@
 - [One job's files were saved by another](bugs/job-saves-another-jobs-files.md).
 - [Two writes with no key were hedged as reads](bugs/keyless-writes-are-hedged-as-reads.md).
 - [`khblob` ignored the path of its URL](bugs/khblob-ignores-the-path-of-its-url.md).
+- [`run` saved a file whose writer was killed with only a mapping of it](bugs/killed-mapper-is-saved.md).
 - [A killed mirror followed a source that had been put back by a few seconds](bugs/killed-mirror-follows-a-recent-snapshot.md).
 - [`kubectl delete -f` of a generated file would have deleted every disk](bugs/kubectl-delete-takes-every-disk.md).
 - [An earlier call's attempt could commit after its resend had failed for certain](bugs/late-attempt-commits-after-a-definite-resend.md).
@@ -731,6 +735,7 @@
 - [A mirror could send one object for ever](bugs/mirror-resends-without-bound.md).
 - [A mirror took a read from a gateway's cache for a sound copy](bugs/mirror-takes-a-cached-read-for-a-sound-copy.md).
 - [A mirror took others' writes for its own copies](bugs/mirror-takes-others-writes-for-copies.md).
+- [A mirror undid a delete, a tagging or an undelete at its destination](bugs/mirror-undoes-what-was-done-at-its-destination.md).
 - [A mirror vouched for copies that its destination listed as lost](bugs/mirror-vouches-for-lost-copies.md).
 - [A mirror vouched for objects that its destination lacked, or could not read](bugs/mirror-vouches-for-what-is-not-there.md).
 - [A mirror's parts starved each other of their places](bugs/mirrors-parts-starve-each-other.md).
@@ -744,6 +749,7 @@
 - [`mv -r` followed a link among its sources](bugs/mv-removes-files-through-a-link.md).
 - [Running clients left a new gateway idle, and Go stayed with a slow one](bugs/new-gateway-stays-idle.md).
 - [A node that was started just after its predecessor was killed exited](bugs/node-meets-its-killed-predecessor.md).
+- [`notify` lost some events, and invented others](bugs/notify-loses-or-invents-events.md).
 - [`object_store`'s `BufReader` mixes two versions](bugs/object-store-buffered-reader-mixes-two-versions.md).
 - [`object_store` reported two writes that had taken effect as definite failures](bugs/object-store-denies-a-write.md).
 - [`object_store`'s lists left names out, and its puts dropped tags](bugs/object-store-drops-names-and-tags.md).
@@ -818,6 +824,7 @@
 - [`sync --delete` deleted a playlist that was being replaced](bugs/sync-deletes-a-file-that-is-being-replaced.md).
 - [Tagging an object cut its paused downloads](bugs/tagging-cuts-a-download.md).
 - [A mirror, a sync and a log each trusted something that had changed](bugs/the-same-name-for-something-else.md).
+- [A client with thousands of open files lost their versions](bugs/thousands-of-open-files-lose-their-versions.md).
 - [A topology's invisible slips were taken as typed](bugs/topology-takes-slips-as-typed.md).
 - [A transfer timed out for time that was not its own](bugs/transfer-is-blamed-for-time-that-was-not-its-own.md).
 - [A `cp -r` with a key can take effect after its resend has found no source](bugs/tree-copy-commits-after-its-resend-found-no-source.md).
@@ -963,6 +970,10 @@
 - [The farm on hundreds of machines](runs/scale.md).
 - [Benchmarks of small operations](runs/small-operations.md).
 - [Failures that were seen once or twice, and never traced](runs/untraced-sightings.md).
+
+### Speed
+
+- [An eighth of the farm: what lengthens a round trip](runs/an-eighth-of-the-farm.md). On tunnels the cost is in packets, and priorities change nothing.
 
 ### Testing and measuring
 
