@@ -3,7 +3,7 @@
 That makes four crossings of the network in turn, where there were six. It takes about a quarter off the wait for an
 object that was written lately, and does nothing for others.
 
-**Status:** in force. [The chapter](../docs/design/guesses.md) has the rules.
+**Status:** in force. [The chapter](../docs/design/guesses.md) has the rules. A guess now [goes by a chunk's age](long-round-trips.md#guesses), and [fewer objects leave home](bugs/load-ejects-every-storage-node.md).
 
 ## Where a get's time goes
 

@@ -6,7 +6,7 @@ background. A node is avoided only if it is often late.
 
 **Status:** decided in the first version, and still in force. Slow nodes are now judged by [one
 measure of health](peer-health.md). The set-up, and the terms *append* and *seal*, are those of [the
-entry on uploads](uploads-as-appends.md).
+entry on uploads](uploads-as-appends.md). A small put is now [committed during the wait](long-round-trips.md).
 
 ## When is the third copy late?
 

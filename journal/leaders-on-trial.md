@@ -4,7 +4,7 @@ A caller whose requests are late has each member do a leader's round trips, with
 does them far sooner claims the lead. And a write waits for any majority's disks, so a leader's own disk is no cause for an election.
 
 **Status:** in force. [A later change](a-window-for-small-work.md#elections) ended most of the needless elections on a starved machine. It replaces
-[the comparison of commit times](slow-leader.md), and the leader's search for a member that reaches more witnesses.
+[the comparison of commit times](slow-leader.md), and the leader's search for a member that reaches more witnesses. Its times now [follow the round trip](long-round-trips.md).
 
 ## The problem
 
