@@ -3,6 +3,8 @@
 import json
 import os
 import random
+import socket
+import subprocess
 import time
 from pathlib import Path
 
@@ -50,6 +52,11 @@ def counters() -> dict[str, object]:
     }
 
 
+def link_to(host: str) -> str:
+    route = subprocess.check_output(["ip", "-json", "route", "get", socket.gethostbyname(host)])
+    return str(json.loads(route)[0]["dev"])
+
+
 def ping(layout: Layout, role: str, trips: list[Trip]) -> None:
     while True:
         host = random.choice(layout.machines(role))
@@ -62,10 +69,11 @@ def sample(layout: Layout, host: str, out: Path) -> None:
     trips: list[Trip] = []
     for role in ("catalog", "storage") if host in layout.machines("gateway") else ():
         plain.in_background(ping, layout, role, trips)
+    link = link_to(next(it for it in layout.hosts if it != host))
     with open(out, "a", buffering=1) as file:
         while True:
             time.sleep(EVERY_S - time.time() % EVERY_S)
-            line = {"at": time.time(), "cores": os.cpu_count(), **counters()}
+            line = {"at": time.time(), "cores": os.cpu_count(), "link": f"{link}:", **counters()}
             line["programs"] = programs()
             line["nodes"] = {it.name: metrics(host, it.port) for it in layout.nodes_on(host)}
             line["trips"] = [trips.pop() for _ in range(len(trips))]

@@ -71,9 +71,7 @@ class Span:
         return max((it for name, it in waits.items() if name != self.role), default=0) / 1000
 
     def packets(self) -> float:
-        """On the link whose packets are largest, among those that carry the load."""
-        sizes, counts = self.each("links", 0), self.each("links", 1)
-        return min(counts[it] for it in sizes if sizes[it] >= max(sizes.values()) / 2)
+        return self.each("links", 1)[self.first["link"]]
 
 
 MACHINE: dict[str, Callable[[Span], float]] = {

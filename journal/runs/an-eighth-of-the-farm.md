@@ -1,6 +1,6 @@
 # An eighth of the farm: what lengthens a round trip
 
-**It is packets, and not our threads' priority.** We had guessed that the tunnels' threads wait for a core behind ours. They hardly wait at all.
+**It is packets, and not our threads' priority.** We had guessed that the tunnels' threads wait for a core behind ours. The tunnel's own thread hardly waits, and the rest of its path waits as long whatever our priority.
 [The question](../the-whole-farm.md#what-makes-a-round-trip-seven-times-as-long-beside-bulk) came first.
 
 There were 33 virtual machines: 3 for one shard, 9 gateways, 13 storage nodes and 8 for 76 clients. Each had about the load that it has in the whole farm.
@@ -18,7 +18,7 @@ In one run of `5c6c026e`, every thread of our servers and clients was given anot
 | `SCHED_BATCH` | 17; 73 | 3.8; 23 | 0.89 | 0.07 |
 | Short turns again | 18; 90 | 3.9; 21 | 1.06 | 0.08 |
 
-None differs by more than the runs do. The tunnel already runs at nice -10. A round trip between programs was 1.3 ms longer than one between kernels, so little of it was the timing program's own wait.
+None differs by more than the runs do. The tunnel already runs at nice -10. So does the virtual machine's own relay, through which it sends: 1.9 of that program's threads waited for a core, and still 1.7 with ours at nice 10. A round trip between programs was 1.3 ms longer than one between kernels, so little of it was the timing program's own wait.
 
 ## Packets
 

@@ -39,7 +39,7 @@ A cell has the median machine, the 90th percentile and the worst.
 | Our threads that wait for a core | 0.6; 1.5; 2.4 | 1.4; 1.7; 1.9 | 1.1; 2.3; 3.5 | 1.7; 2.7; 3.7 |
 | ... and another program's | 0.6; 1.9; 5.7 | 5.2; 5.9; 7.3 | 1.1; 2.3; 4.3 | 1.2; 2.0; 4.1 |
 | Our wake-ups, thousands a second | 5.9; 11.9; 13.4 | 3.4; 4.3; 5.0 | 6.4; 8.3; 11.4 | 12.2; 13.9; 14.4 |
-| Packets in and out, thousands a second | 9; 14; 23 | 24; 32; 34 | 9.0; 10.2; 14.4 | 11.5; 11.7; 11.9 |
+| Packets in and out, thousands a second | 9; 17; 23 | 24; 32; 34 | 9.1; 10.2; 14.4 | 11.5; 11.7; 11.9 |
 | Our cores, in all | 13 | 75 | 62 | 52 |
 
 Gateways carried 15282 MB/s: 215; 150; 97 each.
