@@ -15,11 +15,14 @@
 | Look for a dying process at each write-back | A mapper with no dirty page writes nothing back. |
 | Refuse all shared mappings | It breaks linkers and `numpy.memmap`. It is what kernels before 6.15 get, since their pidfds keep no exit status. |
 
+An independent test of that found two faults. A second program that opened the file found its pages cached, and was not seen. And a writer that could map nothing failed its job if it was ended just after its close.
+So only handles for both reading and writing are followed, and so is whoever opens one on a draft that has bytes.
+
 **Test.** `p2_a_a_writer_that_is_killed_with_only_a_mapping_fails_its_job`.
 
 **Cost.** No shared mappings of drafts on Linux 6.6 to 6.14, and one `unsafe` call.
 
-**What is left.** A process is not seen if it neither sized the file nor faulted a page in, as a forked child that uses only cached pages.
+**What is left.** A process is not seen if it neither sized the file nor faulted a page in, as [a forked child that uses only cached pages](../../testing/known-bugs/guarantees/killed-child-of-a-mapper-is-saved.py). No call reaches the mount from it.
 
 The rule does not mend [the job with a pool](../../testing/known-bugs/guarantees/python-pool-fails-a-sound-job.py). An idle worker that is ended with an inherited file looks just like a subshell that was killed before its first write, and sparing both would save a short file.
 

@@ -8,6 +8,6 @@
 | Tags that were given to an adopted object were erased. | Adoption went by the date, which a tagging keeps. | Adoption goes by [a number](one-machines-clock-passes-for-the-clusters.md) too, and a change of tags renews an object's. | `tags_that_are_given_to_an_adopted_object_are_not_erased` |
 | A copy whose delete marker had been removed was deleted again. | A version that comes back keeps its id, and so its mark. | One that has been absent is not the mirror's. | `a_copy_whose_delete_marker_is_removed_is_not_deleted_again` |
 
-**Cost.** One more commit for a delete that finds nothing to remove. An undo now also spares a name that is tagged while it runs. A place from an older release gets its number at its next comparison.
+**Cost.** One more commit for a delete that finds nothing to remove. An undo now also spares a name that is tagged while it runs. A place from an older release gets its number when its mirror next starts.
 
 **Topic:** In the clients and commands.

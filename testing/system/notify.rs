@@ -233,7 +233,7 @@ async fn it_catches_up_by_a_list_once_its_cursor_has_expired() {
     scene.await_place().await;
     let taken = scene.taken();
     assert!(names.iter().zip(versions).all(|(name, version)| taken[name].contains(&version)));
-    assert!(scene.events().contains(&"in/ EventsLost".into()), "the receiver is not told");
+    assert!(scene.events().contains(&" EventsLost".into()), "the receiver is not told");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -293,15 +293,13 @@ async fn o_106_a_removed_buckets_last_events_arrive_and_then_those_of_the_next()
 #[tokio::test(flavor = "multi_thread")]
 async fn notifiers_that_differ_share_no_place_but_one_may_follow_the_other() {
     let scene = Scene::new(Cluster::builder()).await;
-    let first = scene.start(&["--include=*.mov"]).await;
-    // Either may give way, if the first is held up for seconds.
-    let mut both = [first, scene.command(&["--include=*.srt"]).job()];
-    let has_ended = |it: &mut Job| it.try_wait().unwrap().is_some_and(|it| it.code() == Some(1));
-    keelhaul_lab::wait_until("one is refused", || both.iter_mut().any(has_ended));
-    drop(both);
+    drop(scene.start(&["--include=*.mov"]).await);
+    let mut second = scene.command(&["--include=*.srt"]).job();
+    keelhaul_lab::wait_until("it is refused", || second.try_wait().unwrap().is_some());
+    assert_eq!(second.wait().unwrap().code(), Some(1));
 
     scene.put("in/a.txt").await;
-    let _third = scene.start(&[]).await;
+    let _third = scene.start(&["--take-over"]).await;
     scene.await_place().await;
     assert_eq!(scene.events(), ["in/a.txt ObjectCreated:Put"]);
 }

@@ -99,6 +99,10 @@ impl Start<'_> {
             place.compared_to = Some(String::new());
             self.prepare_comparison(&mut place, is_first, reason).await?;
         } else {
+            if place.adopted_below.is_none() {
+                // An older release's place. If a shard is down, the next start tries again.
+                place.adopted_below = self.dest.draw_undo_number(&dest.bucket).await.ok();
+            }
             tracing::info!(%source, %dest, "going on from the saved place");
         }
         row.advance(&place, &earlier).await

@@ -16,7 +16,7 @@ use keelhaul_mux::task;
 use rustix::fs::OFlags;
 use rustix::process::{getegid, geteuid};
 
-use crate::{Access, Attributes, Claim, Error, Inode, Kind, Result, Volume, exit};
+use crate::{Access, Attributes, Claim, Error, Handle, Inode, Kind, Result, Volume, exit};
 
 /// What programs are told to read and write at a time, and the most that the kernel passes on.
 const BLOCK_BYTES: u32 = 1 << 20;
@@ -53,6 +53,18 @@ impl Binding {
     /// Runs a call on an inode that needs nothing from the cluster.
     fn call<T>(&self, inode: INodeNo, call: impl FnOnce(&Volume) -> Result<T>) -> Result<T, Errno> {
         self.call_in(inode, OsStr::new(""), |volume, _| call(volume))
+    }
+
+    /// A failure spoils the job, and leaves the handle to be released as any other.
+    fn allow_mapping(
+        &self,
+        request: &Request,
+        (inode, handle): (INodeNo, Handle),
+        flags: OpenFlags,
+    ) {
+        if flags.acc_mode() == OpenAccMode::O_RDWR {
+            _ = self.call(inode, |it| it.allow_mapping(request.pid(), handle));
+        }
     }
 
     /// The same on a name in a folder.
@@ -300,7 +312,10 @@ impl Filesystem for Binding {
             OpenAccMode::O_RDWR => Access::Edit,
         };
         match self.call(inode, |it| it.open(request.pid(), inode.0, access)) {
-            Ok((handle, kind)) => reply.opened(FileHandle(handle), open_flags(kind)),
+            Ok((handle, kind)) => {
+                self.allow_mapping(request, (inode, handle), flags);
+                reply.opened(FileHandle(handle), open_flags(kind));
+            }
             Err(errno) => reply.error(errno),
         }
     }
@@ -328,6 +343,7 @@ impl Filesystem for Binding {
             .call_in(folder, name, |it, name| it.create(request.pid(), (folder.0, name), claim))
         {
             Ok((it, handle)) => {
+                self.allow_mapping(request, (INodeNo(it.inode), handle), flags);
                 let (handle, flags) = (FileHandle(handle), open_flags(it.kind));
                 reply.created(&NEVER, &to_kernel(&it), Generation(0), handle, flags);
             }

@@ -14,7 +14,7 @@ pub(crate) struct Event {
     /// A delete has none.
     pub(crate) size: Option<u64>,
     pub(crate) modified_ms: u64,
-    /// It says only that changes are missing, of the names that begin with `name`.
+    /// It says only that changes are missing.
     pub(crate) is_gap: bool,
 }
 
@@ -30,8 +30,10 @@ impl Event {
         Self { name, version, size: Some(size), modified_ms, is_gap: false }
     }
 
-    pub(crate) fn of_gap(prefix: &str) -> Self {
-        Self { name: prefix.into(), modified_ms: now_ms(), is_gap: true, ..Self::default() }
+    pub(crate) fn of_gap() -> Self {
+        // No object has the empty name, and each gap has a higher sequencer than the last.
+        let modified_ms = now_ms();
+        Self { version: modified_ms, modified_ms, is_gap: true, ..Self::default() }
     }
 
     fn kind(&self) -> &'static str {

@@ -24,9 +24,6 @@ use crate::{Metrics, Receiver};
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 const SAVE_EVERY: Duration = Duration::from_secs(1);
 
-/// A place that is not saved for so long has no notifier that is running.
-const IDLE_AFTER: Duration = Duration::from_secs(3);
-
 /// How long a notifier that is stopped waits for its posts, and then for its last save.
 const LAST_TIME: Duration = Duration::from_secs(3);
 
@@ -49,7 +46,7 @@ pub enum Error {
     Place(#[source] keelhaul_client::Error),
     /// The two would skip each other's events.
     #[error(
-        "a notifier with another receiver or other patterns is using this name: give each its own"
+        "a notifier with another receiver or other patterns has this name: give each its own, or replace that one with --take-over"
     )]
     NameIsTaken,
 }
@@ -66,6 +63,8 @@ pub struct Options {
     pub name: String,
     /// Describes the receiver and `admit`. Only notifiers that agree in this may run under one name.
     pub audience: String,
+    /// Whether to go on from the place of another audience, whose notifier then ends.
+    pub takes_over: bool,
     /// If it has no place yet, whether to announce the objects that are there already.
     pub announces_existing: bool,
     /// The most posts at a time.
@@ -101,12 +100,6 @@ impl<R: Receiver> Notifier<R> {
         let mut sum = BodySum::default();
         sum.update(self.options.audience.as_bytes());
         let audience = sum.checksum;
-        let former = saved.as_ref().filter(|it| is_anothers(it, audience)).map(|it| it.id);
-        if former.is_some() {
-            tracing::warn!("the last notifier of this name had another receiver or other patterns");
-            // If it is still running, it saves meanwhile, and this one's save is refused.
-            sleep(IDLE_AFTER).await;
-        }
         let place = match saved {
             Some(place) => place,
             None => Place {
@@ -119,7 +112,7 @@ impl<R: Receiver> Notifier<R> {
             },
         };
         self.place.send_replace(Place { audience, ..place });
-        self.save(former).await
+        self.save(self.options.takes_over).await
     }
 
     /// After [`begin`](Self::begin), delivers events until `stop` resolves. It outlasts any outage.
@@ -128,7 +121,7 @@ impl<R: Receiver> Notifier<R> {
             outcome = self.deliver(stop) => outcome,
             error = self.keep_saving() => return Err(error),
         };
-        _ = timeout(LAST_TIME, self.save(None)).await;
+        _ = timeout(LAST_TIME, self.save(false)).await;
         outcome
     }
 
@@ -225,7 +218,7 @@ impl<R: Receiver> Notifier<R> {
     async fn keep_saving(&self) -> Error {
         loop {
             sleep(SAVE_EVERY).await;
-            match self.save(None).await {
+            match self.save(false).await {
                 Ok(()) => {}
                 Err(Error::Place(error)) if lacks_bucket(&error) => {}
                 Err(Error::Place(error)) if !error.is_lasting() => {
@@ -237,12 +230,12 @@ impl<R: Receiver> Notifier<R> {
     }
 
     /// A place is safe in place of any other with its audience: all that is before it has been delivered.
-    /// Of another audience's, it replaces only the `former` one that it has gone on from.
-    async fn save(&self, former: Option<u64>) -> Result<(), Error> {
+    /// Another audience's is replaced only on request, since no silence shows that its notifier has gone.
+    async fn save(&self, takes_over: bool) -> Result<(), Error> {
         let mut row = self.row.lock().await;
         let place = Place { id: rand::random(), ..self.place.borrow().clone() };
         let edit = |found: &[u8]| match decode(found) {
-            Some(it) if is_anothers(&it, place.audience) && Some(it.id) != former => {
+            Some(it) if is_anothers(&it, place.audience) && !takes_over => {
                 (found.to_vec(), Err(Error::NameIsTaken))
             }
             _ => (encode(place.clone()), Ok(())),

@@ -65,7 +65,7 @@ impl Source {
                 tracing::warn!(%error, "announcing every object again; deletes in the gap are lost");
                 (self.mark.cursor, self.mark.listed_to) = (cursor.clone(), Some(String::new()));
                 (self.listing, self.listed) = (None, None);
-                Ok(vec![Event::of_gap(prefix)])
+                Ok(vec![Event::of_gap()])
             }
             page => Ok(self.take(page?).await),
         }

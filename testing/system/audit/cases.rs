@@ -110,9 +110,19 @@ fn p1_f_reads_go_on_while_any_one_node_is_dead() {
 
 #[test]
 fn p4_b_c_each_key_is_linearizable_though_the_gateways_clocks_disagree() {
-    Lab::run(small(2), |lab| {
-        lab.skew_clock("gateway-0", 600_000);
-        lab.skew_clock("gateway-1", -600_000);
+    // Two storage nodes that disagree correct neither gateway.
+    Lab::run(Cluster::builder().gateways(2).storage(2).catalog_shards(1), |lab| {
+        for (number, skew_ms) in [(0, 600_000), (1, -600_000)] {
+            lab.skew_clock(&format!("storage-{number}"), skew_ms);
+            lab.skew_clock(&format!("gateway-{number}"), skew_ms);
+        }
+        let runtime = Runtime::new().unwrap();
+        let date_at = |gateway| {
+            runtime.block_on(async { keelhaul_lab::farm::client_at(lab, gateway).date_ms().await })
+        };
+        keelhaul_lab::wait_until("their dates disagree", || {
+            date_at("gateway-0").unwrap() > date_at("gateway-1").unwrap() + 1_000_000
+        });
         let mut trial = Trial::on(lab);
         trial.run(&CONTENTION.replace(r#"duration = "10s""#, r#"duration = "3s""#));
         assert_passes(&trial.judge());

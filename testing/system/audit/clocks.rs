@@ -40,9 +40,11 @@ fn p3_g_no_wall_clock_shortens_the_retention() {
             let options = DeleteOptions { key: Some(Key::new("job")), ..DeleteOptions::default() };
             user.runtime.block_on(user.client.delete(BUCKET, "name", options)).unwrap()
         };
-        skew_all(lab, &["gateway", "catalog"], -TWO_HOURS_MS);
+        skew_all(lab, &["storage", "gateway", "catalog"], -TWO_HOURS_MS);
+        wait_until("the gateway is behind", || key_lead_ms(&user) < -TWO_HOURS_MS / 2);
         let first = delete();
-        skew_all(lab, &["gateway", "catalog", "keeper"], TWO_HOURS_MS);
+        skew_all(lab, &["storage", "gateway", "catalog", "keeper"], TWO_HOURS_MS);
+        wait_until("the gateway is ahead", || key_lead_ms(&user) > TWO_HOURS_MS / 2);
         run_pass(lab, "purge");
 
         user.put("name", &body, TIMEOUT).unwrap();
@@ -272,6 +274,21 @@ fn o_2_a_gateway_whose_clock_is_wrong_dates_everything_by_the_storage_nodes() {
             });
             let right = before_ms - 5000..now_ms() + 5000;
             assert!(dates.iter().all(|it| right.contains(it)), "{dates:?} are not in {right:?}");
+        }
+    });
+}
+
+/// To a gateway, that is just like a suspension, in which its monotonic clock stood still.
+#[test]
+fn o_2_no_write_is_dated_in_the_past_when_every_wall_clock_has_leapt() {
+    Lab::run(small(1), |lab| {
+        let User { client, runtime, .. } = &User::of(lab);
+        for leap_ms in [3000, 6000, 20_000] {
+            skew_all(lab, &["storage", "gateway"], leap_ms);
+            let least_ms = now_ms().saturating_add_signed(leap_ms - 100);
+            let put = client.put(BUCKET, "name", Bytes::new(), Default::default());
+            let modified_ms = runtime.block_on(put).unwrap().modified_ms;
+            assert!(modified_ms >= least_ms, "{} ms early", least_ms - modified_ms);
         }
     });
 }

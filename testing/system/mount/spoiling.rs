@@ -52,7 +52,7 @@ fn p2_a_a_killed_writer_fails_its_job() {
 /// Python's own `mmap` would keep a descriptor.
 const MAPPER: &str = "import ctypes, os, sys
 c = ctypes.CDLL(None); c.mmap.restype = ctypes.c_void_p
-file = os.open('a', os.O_RDWR | os.O_TRUNC); exec(sys.argv[1])
+file = os.open('a', os.O_RDWR | os.O_TRUNC * bool(sys.argv[1])); exec(sys.argv[1])
 at = c.mmap(None, ctypes.c_size_t(8), 3, 1, file, ctypes.c_long(0)); os.close(file)
 fill = lambda: ctypes.memset(at, ord('x'), 8); die = lambda: os.kill(os.getpid(), 9)
 exec(sys.argv[2])";
@@ -80,6 +80,17 @@ fn p2_a_a_writer_that_is_killed_with_only_a_mapping_fails_its_job() {
             ] {
                 assert_spoiled(scene, &mut scene.job_of(user, &script(sizing, work)), "killed");
             }
+            // A second program finds the page cached, since the first still has it mapped.
+            let first = script(cut, "fill(); os.mkdir(\"mapped\"); os.read(0, 1)");
+            let second = script("", "fill(); die()");
+            let both =
+                format!("{{ until [ -d mapped ]; do sleep 0.01; done; {second}; }} | {first}");
+            assert_spoiled(scene, &mut scene.job_of(user, &both), "killed");
+
+            let plain =
+                "/usr/bin/python3 -Sc 'import os; file = os.open(\"a\", os.O_WRONLY | os.O_TRUNC)
+os.ftruncate(file, 8); os.close(file); os.kill(os.getpid(), 9)' || true";
+            (0..10).for_each(|_| _ = succeeded(scene.job_of(user, plain).output().unwrap()));
             succeeded(scene.job_of(user, &script(cut, "fill()")).output().unwrap());
             assert_eq!(scene.text("a").unwrap(), "xxxxxxxx");
         }

@@ -26,6 +26,9 @@ pub(crate) struct Args {
     /// If it has no place yet, also announce the objects that are there already
     #[arg(long)]
     existing: bool,
+    /// Go on from the place of a notifier with this name and another --to, or other patterns
+    #[arg(long)]
+    take_over: bool,
     /// A header for each post, such as 'Authorization: Bearer SECRET'. It can be repeated
     #[arg(
         long,
@@ -71,6 +74,7 @@ pub(crate) async fn run(args: Args) -> anyhow::Result<()> {
         audience: format!("{to} {}", patterns.describe()),
         admit: Box::new(move |name| patterns.admit(name)),
         name,
+        takes_over: args.take_over,
         announces_existing: args.existing,
         posts: args.jobs.into(),
         batch: args.batch.into(),

@@ -49,7 +49,11 @@ impl Standing {
 
     /// Comes before each request of a client's, and again before each commit of chunks.
     pub(crate) async fn check(&self) -> Result<(), Error> {
-        let mut verdict = self.state.borrow().verdict(Moment::now());
+        let now = Moment::now();
+        let mut verdict = match &*self.state.borrow() {
+            state if now.has_leapt_since(state.timed) => Verdict::Wait,
+            state => state.verdict(now),
+        };
         if verdict == Verdict::Wait {
             verdict = Box::pin(self.await_verdict()).await;
         }
@@ -63,7 +67,12 @@ impl Standing {
 
     /// Never gives [`Verdict::Wait`].
     async fn await_verdict(&self) -> Verdict {
-        let mut states = self.state.subscribe();
+        let (mut states, began) = (self.state.subscribe(), Moment::now());
+        // After a leap, only the storage nodes can say which of its two clocks is to date a write.
+        let is_timed = |it: &State| {
+            it.timed.steady >= began.steady || !Moment::now().has_leapt_since(it.timed)
+        };
+        _ = states.wait_for(is_timed).await;
         loop {
             let verdict = states.borrow_and_update().verdict(Moment::now());
             if verdict != Verdict::Wait {
@@ -155,7 +164,8 @@ impl Standing {
         let (asked, map) = (Moment::now(), gateway.maps.borrow().clone());
         let share = |answer| if let Answer::Storage(share) = answer { share } else { Share::Few };
         let wanted = self.state.borrow().wanted(Peer::Storage, asked).map(share).max();
-        let Some(wanted) = wanted else { return };
+        let has_leapt = asked.has_leapt_since(self.state.borrow().timed);
+        let Some(wanted) = wanted.or(has_leapt.then_some(Share::Half)) else { return };
         let tally = storage::ask(&for_questions(gateway), &map, wanted).await;
         gateway.catalog.wall_clock().set(tally.asked, tally.clocks);
         self.update(gateway, |state| {
@@ -163,6 +173,7 @@ impl Standing {
                 state.hear_of_revocation_after(map.policy.revoked_in);
             }
             state.hear(asked, Answer::Storage(tally.share));
+            state.timed = asked;
         });
     }
 

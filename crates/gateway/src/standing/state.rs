@@ -7,6 +7,9 @@ use keelhaul_model::limits::{LONG_LEASE, SHORT_LEASE};
 use keelhaul_model::now_ms;
 use tokio::time::Instant;
 
+/// A smaller leap waits for the next question that a lease needs.
+const LEAP_MS: u64 = 50;
+
 /// A time by both clocks. Either may stand still while the machine is suspended.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Moment {
@@ -15,6 +18,12 @@ pub(super) struct Moment {
 }
 
 impl Moment {
+    /// Whether the wall clock has been set ahead, or the monotonic one has stood still, as in a suspended machine.
+    pub(super) fn has_leapt_since(self, earlier: Self) -> bool {
+        let passed_ms = (self.steady - earlier.steady).as_millis() as u64;
+        self.wall_ms > earlier.wall_ms + passed_ms + LEAP_MS
+    }
+
     pub(super) fn now() -> Self {
         Self { steady: Instant::now(), wall_ms: now_ms() }
     }
@@ -144,6 +153,8 @@ impl Term {
 
 #[derive(Clone, Debug)]
 pub(super) struct State {
+    /// When the storage nodes were last asked for the time.
+    pub(super) timed: Moment,
     /// One for each [`Lease`].
     terms: [Term; 3],
     view: View,
@@ -161,6 +172,7 @@ impl State {
     /// For a gateway that has just read the map.
     pub(super) fn new(now: Moment, view: View) -> Self {
         Self {
+            timed: now,
             terms: LEASES.map(|lease| Term { is_new: lease == Lease::Island, ..Term::new(now) }),
             view,
             root_answers: true,

@@ -164,6 +164,18 @@ impl Volume {
         }
     }
 
+    /// Notes that `thread` has opened a handle for both reading and writing, as it must to write through a mapping.
+    pub fn allow_mapping(&self, thread: Thread, handle: Handle) -> Result<()> {
+        self.state.lock().mappers.entry(handle).or_default();
+        match self.opened(handle)? {
+            // It needs no gap, and another's mapping may have cached the pages.
+            Open::Draft { written, .. } if written.draft.size() > 0 => {
+                self.note_mapper(thread, handle)
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Comes before a read that fills a page of a mapping for `thread`.
     pub fn fault(&self, thread: Thread, handle: Handle) -> Result<()> {
         match self.opened(handle)? {

@@ -109,9 +109,9 @@ impl Volume {
     /// Notes that `thread` has touched a page of a handle that can write, or left a gap in its file for pages
     /// to fill. A mapping outlasts its descriptor, and the kernel does not say who ends it.
     pub(super) fn note_mapper(&self, thread: Thread, handle: Handle) -> Result<()> {
-        let is_noted =
-            |id| self.state.lock().mappers.get(&handle).is_some_and(|it| it.contains_key(&id));
-        if is_noted(thread) {
+        let is_needless =
+            |id| self.state.lock().mappers.get(&handle).is_none_or(|it| it.contains_key(&id));
+        if is_needless(thread) {
             return Ok(());
         }
         let processes = &self.job()?.processes;
@@ -120,7 +120,7 @@ impl Volume {
             Err(error) if is_gone(&error) => None,
             lineage => lineage.map_err(Error::of_proc)?.first().copied(),
         };
-        if let Some(process) = process.filter(|it| !is_noted(*it))
+        if let Some(process) = process.filter(|it| !is_needless(*it))
             && let Some(followed) = processes.follow(process).map_err(Error::of_proc)?
         {
             self.state.lock().mappers.entry(handle).or_default().insert(process, followed);

@@ -376,6 +376,7 @@ impl Told {
             admit: Box::new(|_| true),
             name: "sim".into(),
             audience: "sim".into(),
+            takes_over: false,
             announces_existing: false,
             posts: 4,
             batch: kernel::pick(&[1, 3]),
