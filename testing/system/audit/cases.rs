@@ -110,12 +110,14 @@ fn p1_f_reads_go_on_while_any_one_node_is_dead() {
 
 #[test]
 fn p4_b_c_each_key_is_linearizable_though_the_gateways_clocks_disagree() {
-    // Two storage nodes that disagree correct neither gateway.
-    Lab::run(Cluster::builder().gateways(2).storage(2).catalog_shards(1), |lab| {
+    Lab::run(small(2), |lab| {
+        // The two that are left disagree, and so correct neither gateway.
+        ["storage-2", "gateway-0", "gateway-1"].into_iter().for_each(|node| lab.kill(node));
         for (number, skew_ms) in [(0, 600_000), (1, -600_000)] {
             lab.skew_clock(&format!("storage-{number}"), skew_ms);
             lab.skew_clock(&format!("gateway-{number}"), skew_ms);
         }
+        ["gateway-0", "gateway-1"].into_iter().for_each(|node| lab.start_node(node));
         let runtime = Runtime::new().unwrap();
         let date_at = |gateway| {
             runtime.block_on(async { keelhaul_lab::farm::client_at(lab, gateway).date_ms().await })
