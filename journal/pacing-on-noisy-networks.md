@@ -1,9 +1,9 @@
 # The pacer keeps a reserve of blocks against noise, and is on by default
 
 A window keeps more of its own blocks in the queue while that keeps running dry, up to a bound which comes from noise that is measured apart from the queue.
-A short path with a long empty round trip is also allowed a longer queue outright. [The design chapter](../docs/design/pacing.md#noise) has the rules.
+A short path with a long empty round trip is also allowed a longer queue outright. [The design chapter](../docs/design/pacing.md#how-long-the-delay-may-be) has the rules.
 
-**Status:** [amended](telling-clients-of-the-wait.md). It amends [the first pacer](pacing-bulk.md). **Not done:** see [the end](#what-is-left).
+**Status:** replaced by [pacing by what remains in a pause](pacing-by-what-remains.md). It amends [the first pacer](pacing-bulk.md). **Not done:** see [the end](#what-is-left).
 
 **Topic:** Sharing connections and memory.
 

@@ -99,7 +99,10 @@ class Cluster:
                         found[metric] = max(found[metric], float(value))
                     else:
                         found[metric] += float(value)
-                    if name == "gateway-0" and metric.startswith("paced_"):
+                for metric, value in re.findall(
+                    r"^keelhaul_(paced_\S+) (\S+)$", text, re.MULTILINE
+                ):
+                    if name == "gateway-0":
                         found[f"first_{metric}"] = float(value)
         for log in self.work.glob("*.log"):
             found["suspicions"] += log.read_text().count("storage link is down")

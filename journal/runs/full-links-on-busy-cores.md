@@ -16,7 +16,7 @@ connections that all begin flat out keep the queue full. Release builds from bef
 | `rack:flat:rival` | 557; 131 | 206; 88 | Ours: 71; 37% |
 | `client:flat` | not run; 11 | not run; 6.2 | not run; 94% |
 
-These are from before the pacer had a [reserve against noise](../../docs/design/pacing.md#noise). They are single runs of 5 to 11 s, of debug builds, with the whole cluster and its clients on six cores of a busy machine. With no bulk the first scene's p99 was 4.5 ms.
+These are from before the pacer had a [reserve against noise](../../docs/design/pacing.md#how-long-the-delay-may-be). They are single runs of 5 to 11 s, of debug builds, with the whole cluster and its clients on six cores of a busy machine. With no bulk the first scene's p99 was 4.5 ms.
 Most of what remains is a wait for those cores. The target is three times the p99 with no bulk, with 90% of the link, and these runs do not show that.
 
 ## With the reserve, on overloaded cores

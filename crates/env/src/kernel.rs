@@ -22,7 +22,9 @@ struct Info {
     snd_mss: u32,
     _after_mss: [u32; 12],
     rtt: u32,
-    _after_rtt: [u32; 7],
+    _after_rtt: [u32; 5],
+    rcv_rtt: u32,
+    _rcv_space: u32,
     total_retrans: u32,
     _after_retrans: [u32; 10],
     notsent_bytes: u32,
@@ -62,6 +64,7 @@ pub(crate) fn figures(tcp: &TcpStream) -> Option<Figures> {
     (info.rtt > 0).then(|| Figures {
         round_trip: micros(info.rtt),
         shortest: micros(info.min_rtt.min(info.rtt)),
+        receiving: micros(info.rcv_rtt),
         segment_bytes: info.snd_mss as usize,
         unread_micros: info.rwnd_limited,
         losses: info.total_retrans.wrapping_add(info.rcv_ooopack),

@@ -70,6 +70,7 @@ impl From<tokio::net::TcpListener> for TcpListener {
 pub struct Figures {
     pub(crate) round_trip: Duration,
     pub(crate) shortest: Duration,
+    pub(crate) receiving: Duration,
     /// The most that one packet carries.
     pub segment_bytes: usize,
     /// For how long in all it has waited for the peer to read.
@@ -82,6 +83,11 @@ impl Figures {
     /// In seconds: the smoothed round trip, and the shortest of the last minutes.
     pub fn round_trips(self) -> (f64, f64) {
         (self.round_trip.as_secs_f64(), self.shortest.as_secs_f64())
+    }
+
+    /// In seconds: the smoothed round trip, or the coarser one that TCP takes from what it receives, if that is longer.
+    pub fn longer_round_trip(self) -> f64 {
+        self.round_trip.max(self.receiving).as_secs_f64()
     }
 }
 

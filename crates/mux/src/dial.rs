@@ -155,7 +155,7 @@ impl Connection {
     /// Says that all its later streams are bulk, and holds that back while the network has a queue. The
     /// server should prepare blocks [ahead of its credit](crate::Stream::ready), which comes as they can go.
     pub fn pace(&self) {
-        self.shared().pace(self.account().budget());
+        self.shared().pace(self.account().budget(), keelhaul_wire::policy::Pacer::dialled);
     }
 
     /// Whether its bulk has lately been waiting at this end, for the pacer or for the socket, and is moving.

@@ -1,8 +1,8 @@
 //! Paces the bulk of a socket that does not speak our protocol, in turn with the process's connections.
 //!
 //! Such a peer sends no times and answers no pings. So a block counts for one round trip, and the queue is
-//! what TCP says it is. Of the way in TCP says nothing, so that is paced only while other connections see a
-//! queue: bytes are then read in turn, and the peer's window is kept as narrow as that.
+//! what TCP says it is. Of the way in TCP says little, so that is paced only while other connections see a
+//! queue which its own round trip has room for: bytes are then read in turn, and the peer's window is kept as narrow as that.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -104,8 +104,8 @@ impl Gate {
 
 impl Drop for Gate {
     fn drop(&mut self) {
-        let pacer = &mut self.0.get_mut().pacer;
-        pacer.end();
+        let State { pacer, clock, .. } = self.0.get_mut();
+        pacer.end(clock.now());
         pacer.woken().for_each(Waker::wake);
     }
 }
@@ -127,6 +127,9 @@ impl State {
         }
         if self.paid[direction as usize] == 0 && wanted > 0 {
             let (now, blocks) = (self.clock.now(), wanted.div_ceil(BLOCK_SIZE) as u32);
+            if self.pacer.is_holding(direction) || now - self.measured_at > MEASURE_EVERY {
+                self.measure(tcp, (direction, wanted), now);
+            }
             self.pacer.settle(|_| 0, now);
             let leave = self.pacer.ask(direction, cx.waker(), now);
             if leave == Some(0) {
@@ -134,11 +137,8 @@ impl State {
             }
             let blocks = blocks.min(leave.unwrap_or(blocks));
             self.pacer.on_moved(direction, blocks, now);
-            self.pacer.spend_blindly(direction, blocks, now);
+            self.pacer.spend(direction, blocks, None, now);
             self.paid[direction as usize] = blocks as usize * BLOCK_SIZE;
-            if leave.is_some() || now - self.measured_at > MEASURE_EVERY {
-                self.measure(tcp, direction == Out && wanted >= BLOCK_SIZE, now);
-            }
             if direction == In && (leave.is_some() || self.is_clamped) {
                 let window = self.pacer.window(In);
                 self.is_clamped = window.is_some();
@@ -149,7 +149,7 @@ impl State {
     }
 
     /// Only whole segments that the peer reads are acknowledged at once, and so time the path.
-    fn measure(&mut self, tcp: &TcpStream, is_sending_blocks: bool, now: f64) {
+    fn measure(&mut self, tcp: &TcpStream, (direction, wanted): (Direction, usize), now: f64) {
         self.measured_at = now;
         let Some(figures) = tcp.figures() else { return };
         self.pacer.on_kernel(Some(figures.round_trips()), now);
@@ -157,7 +157,12 @@ impl State {
         if figures.unread_micros > self.unread.0 {
             self.unread = (figures.unread_micros, now);
         }
-        if is_sending_blocks && figures.segment_bytes < BLOCK_SIZE {
+        if direction == In {
+            self.pacer.bound(In, figures.longer_round_trip(), now);
+        } else if figures.segment_bytes >= BLOCK_SIZE {
+            // A lone block is then acknowledged late, which would pass for the crowd's queue.
+            self.pacer.bound(Out, 0.0, now);
+        } else if wanted >= BLOCK_SIZE {
             self.pacer.go_by_kernel(now - self.unread.1 > LATE_ACKS_FOR, now);
         }
     }

@@ -48,6 +48,7 @@ pub use error::{Error, Loss};
 pub use gate::Gate;
 pub use health::{Cooldown, Health, Latency};
 pub use keelhaul_tls as tls;
+pub use keelhaul_wire::policy::PaceReport;
 pub use keelhaul_wire::{BLOCK_SIZE, Balance, Code, MAX_MESSAGE, MAX_NOTE, Outcome, Violation};
 #[cfg(fuzzing)]
 pub use line::fuzz as fuzz_line;

@@ -354,7 +354,7 @@ impl Connections {
         let shared =
             Shared::server(&new.budget, &new.admitted.tenant, &server.config, reserved, own_page);
         if server.config.paces && new.carrier.socket().is_some() {
-            shared.pace(&server.budget);
+            shared.pace(&server.budget, keelhaul_wire::policy::Pacer::new);
         }
         let driver = Driver::new(shared.clone(), new.carrier, new.charge);
         let state = Arc::downgrade(&shared);

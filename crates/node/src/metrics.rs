@@ -7,9 +7,10 @@ use std::fs;
 use std::path::Path;
 use std::time::SystemTime;
 
-use keelhaul_mux::Budget;
+use keelhaul_mux::{Budget, PaceReport};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use rustix::param::{clock_ticks_per_second, page_size};
@@ -108,17 +109,26 @@ impl Basics {
     }
 
     fn encode_pacing(&self, encoder: &mut DescriptorEncoder) -> fmt::Result {
-        for (way, it) in ["sent", "received"].into_iter().zip(self.budget.pacing()) {
+        type Figure = fn(&PaceReport) -> f64;
+        let gauges: [(_, _, Figure); _] = [
+            ("window_blocks", "How many may be on their way", |it| it.window),
+            ("delay_seconds", "How long they wait in the network", |it| it.delay),
+            ("allowed_seconds", "How long they may wait there", |it| it.allowed),
+            ("foreign_seconds", "The delay that remains when bulk pauses", |it| it.foreign),
+            ("wait_seconds", "How long a connection waits for its turn", |it| it.wait),
+        ];
+        for (way, crowds) in ["sent", "received"].into_iter().zip(self.budget.pacing()) {
             let name = |name| format!("keelhaul_paced_{way}_{name}");
             let help = "Blocks of bulk that took turns, because the network had a queue";
-            encode(encoder, &name("blocks"), help, ConstCounter::new(it.blocks))?;
-            for (suffix, help, value) in [
-                ("window_blocks", "How many may be on their way", it.window),
-                ("reserve_blocks", "How many are kept in the queue", it.reserve),
-                ("delay_seconds", "How long they wait there", it.delay),
-                ("foreign_seconds", "How much of that remains when bulk pauses", it.foreign),
-            ] {
-                encode(encoder, &name(suffix), help, ConstGauge::new(value))?;
+            let blocks: u64 = crowds.iter().map(|it| it.blocks).sum();
+            encode(encoder, &name("blocks"), help, ConstCounter::new(blocks))?;
+            for (suffix, help, figure) in gauges {
+                let name = name(suffix);
+                let mut family = encoder.encode_descriptor(&name, help, None, MetricType::Gauge)?;
+                for it in &crowds {
+                    let labels = [("distance", it.distance)];
+                    family.encode_family(&labels)?.encode_gauge(&figure(it))?;
+                }
             }
         }
         Ok(())

@@ -50,6 +50,8 @@ pub(crate) struct Inflow {
     pub(crate) unannounced: u64,
     /// Its credit waits for the network, and so much of it is waiting.
     pub(crate) is_bulk: bool,
+    /// It answers a request, so its sender has blocks for any credit.
+    pub(crate) is_answer: bool,
     pub(crate) withheld: u64,
     /// What the peer would like `window.granted` to be.
     pub(crate) asked_to: u64,

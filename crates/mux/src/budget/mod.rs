@@ -240,7 +240,7 @@ impl Budget {
     }
 
     /// How its connections' bulk is paced: what they send, and what they receive.
-    pub fn pacing(&self) -> [PaceReport; 2] {
+    pub fn pacing(&self) -> [[PaceReport; 4]; 2] {
         let now = self.0.pace_clock.now();
         [Direction::Out, Direction::In].map(|direction| self.0.crowds.report(direction, now))
     }

@@ -5,7 +5,7 @@ use std::task::Context;
 use std::time::SystemTime;
 
 use keelhaul_wire::policy::Direction::{self, In, Out};
-use keelhaul_wire::policy::Pacer;
+use keelhaul_wire::policy::{Crowds, Pacer};
 use tokio::time::Instant;
 
 use super::pace::Pace;
@@ -15,11 +15,11 @@ use crate::socket::Batch;
 
 impl Shared {
     /// Has this end pace the connection, in turn with the others of `budget`, if that paces at all.
-    pub(crate) fn pace(&self, budget: &Budget) {
+    pub(crate) fn pace(&self, budget: &Budget, new: fn(Crowds, u64) -> Pacer) {
         if !budget.paces() {
             return;
         }
-        let pacer = Pacer::new(budget.crowds().clone(), self.account.tenant().id.0);
+        let pacer = new(budget.crowds().clone(), self.account.tenant().id.0);
         let clock = budget.pace_clock();
         self.with(|state| {
             let pace = Pace {
@@ -45,6 +45,9 @@ impl State {
         let Some(pace) = &mut self.pace else { return };
         let now = pace.clock.now();
         pace.now = now;
+        if let Some(late) = arrived.and_then(|it| it.elapsed().ok()) {
+            pace.pacer.on_read(late.as_secs_f64());
+        }
         let blocks = self.wire.count_bulk_received();
         let should_ping = blocks > 0 && pace.pacer.on_moved(In, blocks, now);
         if transits != [None; 2] {
@@ -75,7 +78,7 @@ impl State {
         while leave > 0
             && let Some((blocks, mark)) = self.wire.release_credit(leave, bounds)
         {
-            pace.pacer.spend(In, blocks, mark, now);
+            pace.pacer.spend(In, blocks, Some(mark), now);
             pace.owes_ping |= !pace.pacer.has_times();
             leave -= blocks;
         }
@@ -87,17 +90,13 @@ impl State {
         let (blocks, now) = (self.wire.limit_bulk(Some(0)), pace.now);
         if blocks > 0 {
             let should_ping = pace.pacer.on_moved(Out, blocks, now) && !self.wire.is_pinging();
-            pace.owes_ping |= should_ping || pace.pacer.is_holding(Out);
-            pace.pacer.spend(Out, blocks, self.wire.next_pong(), now);
+            pace.owes_ping |= should_ping || pace.pacer.needs_pong(now);
+            pace.pacer.spend(Out, blocks, pace.owes_ping.then(|| self.wire.next_pong()), now);
         }
         let is_held = [Out, In].map(|direction| (direction, pace.pacer.is_holding(direction)));
         let [sending, receiving] = is_held.map(|it| it.1);
         if mem::replace(&mut pace.was_held, [sending, receiving]) != [sending, receiving] {
             tracing::debug!(sending, receiving, "pacing bulk");
-        }
-        if pace.owes_ping {
-            self.ping(Instant::now());
-            self.fill_while(batch, |state, _| state.pace.as_ref().is_some_and(|it| it.owes_ping));
         }
         for (direction, _) in is_held.into_iter().filter(|it| it.1) {
             match self.ask(direction, cx) {
@@ -106,6 +105,13 @@ impl State {
                 _ if direction == Out && self.wire.has_bulk() => self.on_blocked(),
                 _ => {}
             }
+        }
+        if let Some(pace) = &mut self.pace
+            && pace.pacer.wants_ping() | pace.owes_ping
+        {
+            pace.owes_ping = true;
+            self.ping(Instant::now());
+            self.fill_while(batch, |state, _| state.pace.as_ref().is_some_and(|it| it.owes_ping));
         }
         self.wakers.due.extend(self.pace.iter_mut().flat_map(|it| it.pacer.woken()));
     }
@@ -130,7 +136,7 @@ impl State {
 
     pub(super) fn end_pacing(&mut self) {
         if let Some(mut pace) = mem::take(&mut self.pace) {
-            pace.pacer.end();
+            pace.pacer.end(pace.clock.now());
             self.wakers.due.extend(pace.pacer.woken());
         }
     }

@@ -45,7 +45,10 @@ impl<B> ClientConnection<B> {
         let is_bulk = self.hold.is_some();
         self.change(id, |stream| {
             stream.is_bulk = is_bulk;
-            stream.inflow.iter_mut().for_each(|flow| flow.is_bulk = is_bulk);
+            stream
+                .inflow
+                .iter_mut()
+                .for_each(|flow| (flow.is_bulk, flow.is_answer) = (is_bulk, true));
             (stream.request, stream.is_reserved) = (Some(request), is_reserved)
         });
         Some(id)

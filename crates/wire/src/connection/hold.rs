@@ -38,7 +38,7 @@ impl Hold {
 impl Inflow {
     /// How much withheld credit the peer would spend at once, if it may have a `window` and be so far `ahead`.
     fn releasable(&self, (window, ahead): (u32, u32)) -> u64 {
-        let ahead = if self.asked_to > 0 { ahead.into() } else { 0 };
+        let ahead = if self.asked_to > 0 || self.is_answer { ahead.into() } else { 0 };
         let wanted = (self.asked_to + ahead).saturating_sub(self.window.granted + self.unannounced);
         let unspent = self.window.available() + self.unannounced;
         self.withheld.min(wanted).min(u64::from(window).saturating_sub(unspent))

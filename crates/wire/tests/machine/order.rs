@@ -235,3 +235,17 @@ fn t_71_a_stream_that_waits_for_credit_gets_some_however_full_the_network_is() {
     }
     assert_eq!(blocks, 3);
 }
+
+#[test]
+fn t_71_in_a_wide_window_credit_for_an_answer_leaves_with_its_request() {
+    let (mut client, mut server) = pair(0);
+    client.hold_bulk();
+    server.grant_slots(1);
+    pass(&mut server, &mut client);
+    let id = client.open(EMPTY).unwrap();
+    client.grant(id, 6);
+    assert_eq!(client.release_credit(8, (8, 0)), None);
+    assert_eq!(client.release_credit(16, (16, 16)).map(|it| it.0), Some(6));
+    pass(&mut client, &mut server);
+    assert_eq!(server.credit(id), 6);
+}

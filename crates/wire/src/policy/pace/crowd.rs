@@ -10,15 +10,18 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::task::Waker;
 
-use super::lane::{CALM_FOR, Lane, Sample, WIDE, target};
-use super::reserve::Reserve;
+use super::lane::{CALM_FOR, Lane, Sample, WIDE};
+use super::pause::Rest;
 use super::{Direction, PaceReport};
 
 /// Paths whose round trips differ much do not share a window. Each of these begins another class.
 const DISTANCES: [f64; 3] = [0.003, 0.012, 0.048];
 
-/// How many of its own blocks a crowd keeps in the queue at least. Fewer leave the link idle more often.
-const OWN_BLOCKS: f64 = 0.5;
+/// The seconds in which the whole line should have its turns.
+const LONGEST_ROUND: f64 = 0.5;
+
+/// A longer stall of this process counts as one of so many seconds.
+const LONGEST_STALL: f64 = 0.02;
 
 /// So many samples of a long queue, from any connections, within so long, show that it stands.
 const WITNESSES: (u32, f64) = (8, 0.2);
@@ -32,6 +35,10 @@ struct Process {
     crowds: [[Mutex<Crowd>; DISTANCES.len() + 1]; 2],
     /// The bits of the time at which bulk last moved that had had to wait.
     delayed_at: AtomicU64,
+    /// The same of when its clients last took turns in a wide window.
+    wide_at: AtomicU64,
+    /// The bits of the seconds for which bytes usually wait in the kernel to be read.
+    lateness: AtomicU64,
 }
 
 impl Crowds {
@@ -43,18 +50,37 @@ impl Crowds {
         f64::from_bits(self.0.delayed_at.load(Relaxed))
     }
 
-    /// The figures of one direction.
-    pub fn report(&self, direction: Direction, now: f64) -> PaceReport {
-        let mut report = PaceReport::default();
-        for class in 0..=DISTANCES.len() {
-            let Crowd { lane, blocks, .. } = &*self.lock(direction, class);
-            report.blocks += blocks;
-            if now - lane.sampled_at < 1.0 + lane.round && lane.window > report.window {
-                (report.window, report.reserve) = (lane.window, lane.reserve.blocks);
-                (report.delay, report.foreign) = (lane.level, lane.foreign.max(lane.reserve.floor));
-            }
-        }
-        report
+    pub(super) fn on_wide(&self, now: f64) {
+        self.0.wide_at.store(now.to_bits(), Relaxed);
+    }
+
+    /// Whether it holds its clients to a wide window. That bounds what it asks of other servers, whose bursts such a
+    /// path can take. To hold those too would only cut requests into more packets.
+    pub(super) fn holds_clients_loosely(&self, now: f64) -> bool {
+        now - f64::from_bits(self.0.wide_at.load(Relaxed)) < 1.0
+    }
+
+    pub(super) fn on_late(&self, seconds: f64) {
+        let usual = self.lateness();
+        let usual = usual + (seconds.min(LONGEST_STALL) - usual) / 1024.0;
+        self.0.lateness.store(usual.to_bits(), Relaxed);
+    }
+
+    pub(super) fn lateness(&self) -> f64 {
+        f64::from_bits(self.0.lateness.load(Relaxed))
+    }
+
+    /// The figures of one direction's crowds, from the nearest to the farthest.
+    pub fn report(&self, direction: Direction, now: f64) -> [PaceReport; DISTANCES.len() + 1] {
+        std::array::from_fn(|class| {
+            let Crowd { lane, blocks, wait, .. } = &*self.lock(direction, class);
+            let Rest { standing, noise } = lane.pause.rest;
+            let figures = [lane.window, lane.level, lane.aim, standing + noise, *wait];
+            let is_live = now - lane.sampled_at < 1.0 + lane.round;
+            let [window, delay, allowed, foreign, wait] = if is_live { figures } else { [0.0; 5] };
+            let distance = class.checked_sub(1).map_or(0.0, |it| DISTANCES[it]);
+            PaceReport { distance, blocks: *blocks, window, delay, allowed, foreign, wait }
+        })
     }
 
     pub(super) fn class_of(base: f64) -> usize {
@@ -83,11 +109,11 @@ impl Ticket {
     }
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct Crowd {
     pub(super) lane: Lane,
     /// All that it has given turns for.
-    blocks: u64,
+    pub(super) blocks: u64,
     lines: VecDeque<VecDeque<Arc<Ticket>>>,
     /// The usual wait for a turn.
     pub(super) wait: f64,
@@ -95,22 +121,6 @@ pub(super) struct Crowd {
     alarmed_at: f64,
     /// How many samples of a long queue free connections have had, and since when.
     witnesses: (u32, f64),
-    /// When the next turn may begin, so that a wide window's do not come in clumps.
-    next_at: f64,
-}
-
-impl Default for Crowd {
-    fn default() -> Self {
-        Self {
-            lane: Lane::new(0.0, 0.001, Reserve::new(OWN_BLOCKS), 0.0),
-            blocks: 0,
-            lines: VecDeque::new(),
-            wait: 0.0,
-            alarmed_at: 0.0,
-            witnesses: (0, 0.0),
-            next_at: 0.0,
-        }
-    }
 }
 
 impl Crowd {
@@ -131,14 +141,18 @@ impl Crowd {
         self.is_pressed(now) || self.witnesses.0 >= WITNESSES.0
     }
 
-    /// Makes room for a connection that has been moving a `window` in each `round`.
-    pub(super) fn admit(&mut self, window: f64, round: f64, has_found_queue: bool, now: f64) {
+    /// Whether a connection with this round `trip` cannot be behind its queue.
+    pub(super) fn is_far_above(&self, trip: f64, now: f64) -> bool {
+        self.is_pressed(now) && self.lane.level > 8.0 * trip
+    }
+
+    /// Makes room for a connection that begins with such a `lane`.
+    pub(super) fn admit(&mut self, mut lane: Lane, has_found_queue: bool, now: f64) {
         if !self.is_pressed(now) && now - self.lane.sampled_at > 1.0 {
-            let Lane { flight, reserve, .. } = self.lane;
-            self.lane = Lane::new(window, round, reserve, now);
-            self.lane.flight = flight;
+            lane.flight = self.lane.flight;
+            self.lane = lane;
         } else {
-            self.lane.window += (window - 2.0).max(0.0);
+            self.lane.window += lane.window - 2.0;
         }
         if has_found_queue {
             self.alarmed_at = now;
@@ -151,25 +165,16 @@ impl Crowd {
         (3.0 * self.lane.round).clamp(2.0 * network, 2.0 * network + 0.02) + 0.002
     }
 
-    /// When a turn of so many blocks that has been given may begin.
-    pub(super) fn book(&mut self, blocks: u32, now: f64) -> f64 {
-        self.blocks += u64::from(blocks);
-        // Timers are up to a millisecond late, which is made up for.
-        let start = self.next_at.clamp(now - 0.001, now + self.lane.round);
-        self.next_at = start + f64::from(blocks) * self.spacing();
-        if start > now {
-            self.lane.on_limited(now);
-        }
-        start - 0.001
+    /// Whether it has room for so many `blocks`, for a round trip that timers can measure, and its line moves quickly.
+    pub(super) fn is_wider_than(&self, blocks: f64) -> bool {
+        self.lane.window > blocks && self.lane.round > 0.004 && self.wait < LONGEST_ROUND / 2.0
     }
 
-    fn spacing(&self) -> f64 {
-        if self.lane.window > WIDE { 0.9 * self.lane.round / self.lane.window } else { 0.0 }
-    }
-
-    /// No more than its window lets go in 2 ms, unless that is under the `least` that is worth a turn.
-    fn turn(&self, least: u32) -> u32 {
-        self.lane.turn(least).min(((0.002 / self.spacing()) as u32).max(least))
+    /// Turns are shorter while the line is long, so that everybody has one in good time.
+    pub(super) fn turn(&self, least: u32) -> u32 {
+        let waiting: usize = self.lines.iter().map(VecDeque::len).sum();
+        let fair = LONGEST_ROUND * self.lane.window / self.lane.round / (waiting + 1) as f64;
+        self.lane.turn(least).min(fair as u32).max(1)
     }
 
     /// Gives leave for up to `wanted` blocks at once, or else a place in the line.
@@ -179,12 +184,14 @@ impl Crowd {
         waker: &Waker,
         now: f64,
     ) -> Result<u32, Arc<Ticket>> {
-        if self.lines.is_empty() && self.lane.has_room_for(self.turn(least).min(wanted)) {
-            let given = wanted.min(self.lane.room()).min(self.turn(least).max(WIDE as u32 / 4));
+        let turn = self.turn(least);
+        let given =
+            wanted.min(self.lane.room(turn.min(wanted), now)).min(turn.max(WIDE as u32 / 4));
+        if self.lines.is_empty() && given > 0 {
             self.lane.flight += given;
             return Ok(given);
         }
-        self.lane.on_limited(now);
+        self.lane.limited_at = now;
         let ticket = Arc::new(Ticket {
             tenant,
             wanted,
@@ -200,9 +207,9 @@ impl Crowd {
     }
 
     /// Gives up a place, or the leave that it has brought.
-    pub(super) fn withdraw(&mut self, ticket: &Arc<Ticket>, woken: &mut Vec<Waker>) {
+    pub(super) fn withdraw(&mut self, ticket: &Arc<Ticket>, woken: &mut Vec<Waker>, now: f64) {
         if ticket.given() > 0 {
-            return self.free(ticket.given(), woken);
+            return self.free(ticket.given(), woken, now);
         }
         self.lines.retain_mut(|line| {
             line.retain(|it| !Arc::ptr_eq(it, ticket));
@@ -213,25 +220,24 @@ impl Crowd {
     /// A queue that only some members meet is not the crowd's, so it goes by the least of its last delays.
     pub(super) fn adjust(&mut self, sample: Sample, now: f64) {
         if !self.lines.is_empty() {
-            self.lane.on_limited(now);
+            self.lane.limited_at = now;
         }
-        self.lane.adjust(sample, 3, 0.0, now);
+        self.lane.adjust(sample, 3, None, now);
     }
 
-    /// The delay that its members usually meet, unless that is too short to tell anything by.
-    pub(super) fn telling_level(&self, base: f64) -> Option<f64> {
-        Some(self.lane.level).filter(|it| *it > target(base) / 2.0)
+    pub(super) fn first_in_line(&self) -> Option<Waker> {
+        self.lines.front().map(|line| line[0].waker.clone())
     }
 
     /// So many blocks count no more. Those whose turn that brings are added to `woken`.
-    pub(super) fn free(&mut self, blocks: u32, woken: &mut Vec<Waker>) {
+    pub(super) fn free(&mut self, blocks: u32, woken: &mut Vec<Waker>, now: f64) {
         self.lane.flight -= blocks;
         while let Some(turn) = self.lines.front().map(|line| self.turn(line[0].least))
-            && self.lane.has_room_for(turn)
+            && let room @ 1.. = self.lane.room(turn, now)
             && let Some(mut line) = self.lines.pop_front()
             && let Some(ticket) = line.pop_front()
         {
-            let given = ticket.wanted.min(turn).min(self.lane.room());
+            let given = ticket.wanted.min(turn).min(room);
             self.lane.flight += given;
             ticket.given.store(given, Relaxed);
             woken.push(ticket.waker.clone());

@@ -34,12 +34,6 @@ impl Gauge {
         self.kernel.map(|it| it.1).or(self.least_ping).unwrap_or(0.0).min(1.0)
     }
 
-    /// The queues of both directions together, by the latest transits.
-    pub(super) fn both(&self) -> Option<f64> {
-        let [Some((_, out)), Some((_, back))] = self.transits else { return None };
-        Some((out + back - self.least_sum?).max(0.0))
-    }
-
     pub(super) fn has_transits(&self) -> bool {
         self.transits.iter().any(Option::is_some)
     }
@@ -78,13 +72,14 @@ impl Gauge {
         }
     }
 
-    /// Gives the queue of each direction, if the peer sends no times. A busy peer delays a pong, and a
-    /// late acknowledgement lengthens TCP's figure. Only a queue does both.
-    pub(super) fn on_pong(&mut self, number: u64, now: f64) -> Option<f64> {
+    /// Gives when the ping was sent, and the queue of each direction if the peer sends no times. A busy peer delays
+    /// a pong, and a late acknowledgement lengthens TCP's figure. Only a queue does both.
+    pub(super) fn on_pong(&mut self, number: u64, now: f64) -> Option<(f64, Option<f64>)> {
         let answered = self.pings.partition_point(|it| it.0 <= number);
-        let took = now - self.pings.drain(..answered).next_back()?.1;
-        self.least_ping = Some(self.least_ping.map_or(took, |it| it.min(took)));
-        (!self.has_transits()).then(|| (took - self.base()).clamp(0.0, self.kernel_delay()) / 2.0)
+        let sent = self.pings.drain(..answered).next_back()?.1;
+        self.least_ping = Some(self.least_ping.unwrap_or(f64::MAX).min(now - sent));
+        let delay = (now - sent - self.base()).clamp(0.0, self.kernel_delay()) / 2.0;
+        Some((sent, (!self.has_transits()).then_some(delay)))
     }
 
     fn shortest(&self) -> f64 {

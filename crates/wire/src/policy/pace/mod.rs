@@ -8,7 +8,7 @@
 mod crowd;
 mod gauge;
 mod lane;
-mod reserve;
+mod pause;
 mod terms;
 mod way;
 
@@ -38,7 +38,10 @@ const PROBE_AFTER: f64 = 0.02;
 /// A turn fills so many packets at least, since it brings a ping, its answer and their acknowledgements.
 const PACKETS_IN_TURN: usize = 4;
 
-/// For how long a lost packet explains that the peer answers late.
+/// TCP may overstate a round trip by so much, where it only receives.
+const COARSE: f64 = 0.001;
+
+/// For how long a lost packet shows that the queue is too long.
 const LOSSY_FOR: f64 = 1.0;
 
 /// For how long a wait here explains that something is late.
@@ -61,15 +64,19 @@ struct Watch {
 }
 
 /// Decides when one connection's bulk may move.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Pacer {
     crowds: Crowds,
     tenant: u64,
+    is_dialled: bool,
     gauge: Gauge,
     watches: [Watch; 2],
     ways: [Option<Box<Way>>; 2],
     pinged_at: f64,
+    wants_ping: bool,
     kernel_at: f64,
+    /// For how long the bytes of this read had waited in the kernel.
+    late: Option<f64>,
     least_turn: u32,
     /// TCP's count, and when it last changed.
     losses: (u32, f64),
@@ -79,19 +86,12 @@ pub struct Pacer {
 impl Pacer {
     /// For a connection that takes its turns among those of `tenant`.
     pub fn new(crowds: Crowds, tenant: u64) -> Self {
-        let (gauge, watches, ways, pinged_at, kernel_at, losses, woken) = Default::default();
-        Self {
-            crowds,
-            tenant,
-            gauge,
-            watches,
-            ways,
-            pinged_at,
-            kernel_at,
-            least_turn: 1,
-            losses,
-            woken,
-        }
+        Self { crowds, tenant, least_turn: 1, ..Self::default() }
+    }
+
+    /// The same for a link that this process has dialled, to serve its clients.
+    pub fn dialled(crowds: Crowds, tenant: u64) -> Self {
+        Self { is_dialled: true, ..Self::new(crowds, tenant) }
     }
 
     /// Whether bulk needs leave to move that way.
@@ -119,8 +119,8 @@ impl Pacer {
     /// worth asking again when a frame has come, when `waker` is woken, or when it is [`due`](Self::due).
     pub fn ask(&mut self, direction: Direction, waker: &Waker, now: f64) -> Option<u32> {
         let (way, watch, mut at) = self.parts(direction, now);
-        if way.is_none() && now - watch.clear_at > STALE_AFTER && now - watch.looked_at > LOOK_EVERY
-        {
+        let is_stale = now - watch.clear_at > STALE_AFTER && now - watch.looked_at > LOOK_EVERY;
+        if way.is_none() && is_stale && !at.is_exempt() {
             watch.looked_at = now;
             if now - watch.sampled_at > STALE_AFTER {
                 watch.sampled_at = now;
@@ -129,24 +129,24 @@ impl Pacer {
                 *way = Some(Box::new(Way::new(direction, 0.0, None, &at)));
             }
         }
-        let leave = way.as_mut()?.ask(waker, &mut at);
-        if leave == 0 {
+        let way = way.as_mut()?;
+        let (has_waited, leave) = (way.ticket.is_some(), way.ask(waker, &mut at));
+        if has_waited || leave == 0 {
             watch.held_at = now;
         }
         Some(leave)
     }
 
-    /// So many blocks that had leave have gone, or have been given credit.
-    pub fn spend(&mut self, direction: Direction, blocks: u32, mark: Mark, now: f64) {
+    /// So many blocks that had leave have gone, or have been given credit. With no `mark` to show that they have
+    /// arrived, they count for a round trip.
+    pub fn spend(&mut self, direction: Direction, blocks: u32, mark: Option<Mark>, now: f64) {
         self.ways[direction as usize].iter_mut().for_each(|way| way.spend(blocks, mark, now));
     }
 
-    /// The same where nothing will show that they have arrived. They count for a round trip.
-    pub fn spend_blindly(&mut self, direction: Direction, blocks: u32, now: f64) {
-        let base = self.gauge.base();
-        self.ways[direction as usize]
-            .iter_mut()
-            .for_each(|way| way.spend_blindly(blocks, base, now));
+    /// Whether blocks that go now need a ping to show that they have arrived.
+    pub fn needs_pong(&self, now: f64) -> bool {
+        let way = self.ways[Direction::Out as usize].as_ref();
+        way.is_some_and(|it| !(self.has_times() && it.is_informed(now)))
     }
 
     /// For a peer that does not even answer pings, takes the outward queue from TCP's figures, if they are `sound`.
@@ -155,10 +155,23 @@ impl Pacer {
         self.on_delays([Some(delay), None], now);
     }
 
+    /// Nothing measures that direction's queue, but it is within TCP's round `trip`. So it follows the crowd only
+    /// if that is about as long as the crowd's delay.
+    pub fn bound(&mut self, direction: Direction, trip: f64, now: f64) {
+        let (way, watch, mut at) = self.parts(direction, now);
+        let crowd = at.crowds.lock(direction, Crowds::class_of(at.base));
+        let is_apart = match way {
+            Some(_) => crowd.is_far_above(trip, now),
+            None => trip - COARSE < crowd.lane.level / 2.0,
+        };
+        drop(crowd);
+        watch.clear_at = if is_apart { now } else { 0.0 };
+        way.take_if(|_| is_apart).into_iter().for_each(|way| way.end(&mut at));
+    }
+
     /// So many blocks of bulk have left or arrived. Returns whether to ping, to learn of the queue.
     pub fn on_moved(&mut self, direction: Direction, blocks: u32, now: f64) -> bool {
-        let (way, watch, at) = self.parts(direction, now);
-        way.iter_mut().for_each(|way| way.on_moved(blocks, &at));
+        let (_, watch, at) = self.parts(direction, now);
         watch.moved_at = now;
         if now - watch.held_at < LATELY {
             at.crowds.on_delayed(now);
@@ -194,10 +207,11 @@ impl Pacer {
                 way.end(&mut at);
                 *watch = Watch::default();
             }
-            way.take_if(|way| way.is_calm(at.base, now))
+            way.take_if(|way| way.is_calm(at.base, now) || at.is_exempt())
                 .into_iter()
                 .for_each(|way| way.end(&mut at));
         }
+        self.late = None;
     }
 
     /// When to [settle](Self::settle) and [ask](Self::ask) again, though nothing has happened.
@@ -211,10 +225,15 @@ impl Pacer {
         self.woken.drain(..)
     }
 
+    /// Whether the caller must now ping, after it has asked and settled.
+    pub fn wants_ping(&mut self) -> bool {
+        mem::take(&mut self.wants_ping)
+    }
+
     /// The connection has ended.
-    pub fn end(&mut self) {
+    pub fn end(&mut self, now: f64) {
         for direction in [Direction::Out, Direction::In] {
-            let (way, _, mut at) = self.parts(direction, 0.0);
+            let (way, _, mut at) = self.parts(direction, now);
             way.take().into_iter().for_each(|way| way.end(&mut at));
         }
     }
@@ -242,6 +261,11 @@ impl Pacer {
         }
     }
 
+    /// What has just been read had waited in the kernel for so many seconds.
+    pub fn on_read(&mut self, late: f64) {
+        self.late = Some(late);
+    }
+
     /// The seconds for which its bulk must now wait for each turn, unless none of the process's has waited lately.
     pub fn turn_wait(&self, now: f64) -> Option<f64> {
         let waits = self.ways.iter().flatten().map(|way| way.turn_wait(now));
@@ -256,8 +280,12 @@ impl Pacer {
 
     /// The pings up to `number` have been answered.
     pub fn on_pong(&mut self, number: u64, now: f64) {
-        let delay = self.gauge.on_pong(number, now);
+        let Some((sent, delay)) = self.gauge.on_pong(number, now) else { return };
         self.on_delays([delay; 2], now);
+        for direction in [Direction::Out, Direction::In] {
+            let (way, _, at) = self.parts(direction, now);
+            way.iter_mut().for_each(|way| way.on_pong(sent, &at));
+        }
     }
 
     /// The transit of a write has been learnt, outward or inward or both (T-70).
@@ -269,11 +297,11 @@ impl Pacer {
     fn on_delays(&mut self, delays: [Option<f64>; 2], now: f64) {
         for (direction, delay) in [Direction::Out, Direction::In].into_iter().zip(delays) {
             let Some(delay) = delay else { continue };
-            let (by_kernel, both) = (self.gauge.kernel_delay(), self.gauge.both());
-            let (way, watch, at) = self.parts(direction, now);
+            let by_kernel = self.gauge.kernel_delay();
+            let (way, watch, mut at) = self.parts(direction, now);
             if let Some(way) = way {
                 (watch.sampled_at, watch.clear_at) = (now, now);
-                way.on_delay(delay, both, by_kernel);
+                way.on_delay(delay, by_kernel, &mut at);
                 continue;
             }
             let (over, span, samples) = STANDING;
@@ -283,7 +311,11 @@ impl Pacer {
                 watch.sampled_at = now;
             }
             let crowd = || at.crowds.lock(direction, Crowds::class_of(at.base));
-            if !is_moving || delay < target(at.base) || delay < least && !crowd().is_pressed(now) {
+            if !is_moving
+                || at.is_exempt()
+                || delay < target(at.base)
+                || delay < least && !crowd().is_pressed(now)
+            {
                 watch.queue = None;
                 watch.clear_at = if is_moving { now } else { watch.clear_at };
                 continue;
@@ -297,11 +329,8 @@ impl Pacer {
                     && (is_standing || by_kernel >= target(at.base) && crowd().is_pressed(now))
             {
                 let rate = f64::from(*blocks) / (now - *since).max(span);
-                let window = rate * (at.base + target(at.base));
-                (*way, watch.queue) = (
-                    Some(Way::new(direction, window, Some(delay.min(by_kernel)), &at).into()),
-                    None,
-                );
+                (*way, watch.queue) =
+                    (Some(Way::new(direction, rate, Some(delay.min(by_kernel)), &at).into()), None);
             }
         }
     }
@@ -311,14 +340,18 @@ impl Pacer {
         direction: Direction,
         now: f64,
     ) -> (&mut Option<Box<Way>>, &mut Watch, Setting<'_>) {
-        let Self { crowds, tenant, gauge, watches, ways, least_turn, losses, woken, .. } = self;
-        let is_lossy = now - losses.1 < LOSSY_FOR;
+        let Self { crowds, tenant, gauge, watches, ways, least_turn, wants_ping, woken, .. } = self;
         let setting = Setting {
             crowds,
             tenant: *tenant,
             base: gauge.base(),
             least_turn: *least_turn,
-            is_lossy,
+            is_lossy: now - self.losses.1 < LOSSY_FOR,
+            late: self.late,
+            is_dialled: self.is_dialled,
+            has_times: gauge.has_transits(),
+            pinged_at: self.pinged_at,
+            wants_ping,
             woken,
             now,
         };

@@ -3,9 +3,10 @@
 use crate::StreamId;
 
 /// As seen from the end that paces.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Direction {
     /// Its own blocks.
+    #[default]
     Out,
     /// Its peer's.
     In,
@@ -20,17 +21,21 @@ pub enum Mark {
     Credit(StreamId, u64),
 }
 
-/// How one direction of a process is paced. All but `blocks` are of its widest shared window, and zero while it has none.
-#[derive(Clone, Copy, Debug, Default)]
+/// How one of a process's shared windows stands. The figures after `blocks` are zero while it paces nothing.
+#[derive(Clone, Copy, Debug)]
 pub struct PaceReport {
+    /// The seconds of the shortest empty round trip that its connections may have.
+    pub distance: f64,
     /// How many blocks have had to take turns.
     pub blocks: u64,
     /// How many may be on their way.
     pub window: f64,
-    /// How many of those it keeps in the queue.
-    pub reserve: f64,
-    /// The seconds that they usually wait there.
+    /// The seconds that they usually wait in the network.
     pub delay: f64,
-    /// How many of those remained when bulk last paused.
+    /// The seconds that they may wait there.
+    pub allowed: f64,
+    /// The seconds of delay that remained when bulk last paused.
     pub foreign: f64,
+    /// The seconds that a connection usually waits for its turn.
+    pub wait: f64,
 }

@@ -136,6 +136,37 @@ fn t_71_a_peer_that_lies_or_answers_late_slows_only_itself() {
     }
 }
 
+/// The other connection has had no bulk, and so knows nothing of its own link, which is empty.
+#[test]
+fn t_71_a_slow_peer_or_a_liar_does_not_hold_up_a_transfer_that_begins() {
+    let liar = Path { lie: 1.0, host: 3.0, link: 2, ..NEAR };
+    for (direction, rude) in [Out, In].into_iter().flat_map(|it| [(it, NEAR), (it, liar)]) {
+        let idle = Path { direction, link: 1, tcp_window: 0, ..NEAR };
+        let honest = Path { direction, tcp_window: 4, lie: 0.0, host: NEAR.host, ..rude };
+        let mut network = Network::new(&[1.0, 2000.0, 20.0], [idle, honest, honest]);
+        network.run(1.0);
+        network.connections[1..]
+            .iter_mut()
+            .for_each(|it| it.path = Path { direction, tcp_window: 4, ..rude });
+        network.run(9.0);
+        network.connections[0].path.tcp_window = 32;
+        network.poll(0);
+        let share = network.run(0.2).shares[0];
+        assert!(share > 0.5, "{direction:?}, {}: {share}", rude.lie);
+    }
+}
+
+#[test]
+fn t_71_a_socket_with_no_samples_follows_a_crowd_only_if_its_round_trip_has_room_for_that_queue() {
+    let paths = [0, 8].map(|tcp_window| Path { direction: In, tcp_window, ..NEAR });
+    let mut network = Network::new(&[10.0], paths);
+    network.run(4.0);
+    assert_eq!(
+        [0.001, 0.03, 0.0005].map(|it| network.holds_a_socket(0, In, it)),
+        [false, true, false]
+    );
+}
+
 #[test]
 fn t_71_beside_other_peoples_tcp_it_keeps_its_part_and_recovers() {
     let rival = Path { has_pacer: false, tcp_window: 0, ..NEAR };

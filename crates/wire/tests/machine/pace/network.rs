@@ -33,6 +33,7 @@ pub(super) struct Path {
     /// What TCP would keep in flight. With no `pacer`, that is the only limit.
     pub(super) tcp_window: u32,
     pub(super) has_pacer: bool,
+    pub(super) is_dialled: bool,
     /// The most bytes in a packet, and whether TCP keeps finding that some were lost.
     pub(super) packets: (usize, bool),
     /// What each crossing takes beyond the shortest ever: at least the first, and on average the second more.
@@ -92,6 +93,12 @@ impl Link {
         self.stages.iter().fold(now, |a, b| b.max(a)) - now
     }
 
+    /// When a ping leaves that comes alone, `now`.
+    fn pass(&self, now: f64) -> f64 {
+        let stages = self.stages.iter().enumerate();
+        stages.fold(now, |now, (stage, idle_at)| self.stalls.resume(stage + 100, idle_at.max(now)))
+    }
+
     /// When the block with this number leaves, if it comes `now`.
     fn carry(&mut self, number: u64, now: f64) -> f64 {
         self.stages.iter_mut().enumerate().fold(now, |now, (stage, idle_at)| {
@@ -125,6 +132,7 @@ pub(super) const NEAR: Path = Path {
     late_acks: 0.0,
     tcp_window: 32,
     has_pacer: true,
+    is_dialled: false,
     packets: (1448, false),
     jitter: (0.0, 0.0),
     stalls: Stalls::NONE,
@@ -136,6 +144,7 @@ pub(super) struct Connection {
     waker: Waker,
     sent: u64,
     writes: u64,
+    pings: u64,
     arrived: u64,
     arrived_at: f64,
     answered_at: f64,
@@ -144,15 +153,24 @@ pub(super) struct Connection {
     shortest: f64,
 }
 
+/// The blocks from the one count to the other, and the ping that follows them.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Write {
+    from: u64,
+    to: u64,
+    ping: u64,
+}
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Event {
     Poll,
-    /// The blocks from the one count to the other reach the link.
-    Enqueue(u64, u64, u64),
+    /// Its blocks reach the link.
+    Enqueue(Write, u64),
     /// They have crossed it.
-    Arrive(u64, u64, [u64; 2]),
+    Arrive(Write, [u64; 2]),
     /// The pacer learns of them, of the queue that they met and of that of the way back, in nanoseconds.
-    Learn(u64, u64, [u64; 2]),
+    /// The last is when that reached its machine.
+    Learn(Write, [u64; 2], u64),
 }
 
 struct Woken(usize, Arc<Mutex<Vec<usize>>>);
@@ -201,7 +219,8 @@ impl Network {
     pub(super) fn of(links: Vec<Link>, paths: impl IntoIterator<Item = Path>) -> Self {
         let (woken, crowds) = (Arc::default(), [(); 32].map(|()| Crowds::default()));
         let connections = Vec::from_iter(paths.into_iter().enumerate().map(|(id, path)| {
-            let mut pacer = Pacer::new(crowds[path.process].clone(), path.tenant);
+            let new = if path.is_dialled { Pacer::dialled } else { Pacer::new };
+            let mut pacer = new(crowds[path.process].clone(), path.tenant);
             pacer.on_ping(0, START - path.round_trip);
             pacer.on_pong(0, START);
             let waker = Arc::new(Woken(id, Arc::clone(&woken))).into();
@@ -213,6 +232,7 @@ impl Network {
                 waker,
                 sent,
                 writes,
+                pings: 0,
                 arrived,
                 arrived_at,
                 answered_at,
@@ -229,10 +249,21 @@ impl Network {
         network
     }
 
+    pub(super) fn stall_links(&mut self, stalls: Stalls) {
+        self.links.iter_mut().for_each(|it| it.stalls = stalls);
+    }
+
     /// The mean so far. None has over four.
     pub(super) fn blocks_in_a_write(&self) -> f64 {
         let sum = |of: fn(&Connection) -> u64| self.connections.iter().map(of).sum::<u64>() as f64;
         sum(|it| it.sent) / sum(|it| it.writes)
+    }
+
+    /// Whether an idle connection would be held back, if only TCP's round `trip` is known of it.
+    pub(super) fn holds_a_socket(&mut self, id: usize, direction: Direction, trip: f64) -> bool {
+        let it = &mut self.connections[id];
+        it.pacer.bound(direction, trip, self.now);
+        it.pacer.ask(direction, &it.waker, self.now).is_some()
     }
 
     pub(super) fn turn_wait(&self, id: usize) -> Option<f64> {
@@ -296,18 +327,20 @@ impl Network {
                 return self.at(resumes_at, id, event);
             }
             Event::Poll => {}
-            Event::Enqueue(from, to, waited) => {
-                let numbers = Vec::from_iter((from..to).map(|_| self.draw()));
+            Event::Enqueue(write, waited) => {
+                let numbers = Vec::from_iter((write.from..write.to).map(|_| self.draw()));
                 let (there, link) = (self.jitter(path), &mut self.links[path.link]);
-                let left_at = numbers.iter().fold(now, |_, it| link.carry(*it, now)) + there;
-                let unqueued = (numbers.len() + link.stages.len() - 1) as f64 * link.block_time;
+                let carried = numbers.iter().map(|it| link.carry(*it, now)).reduce(f64::max);
+                let left_at = carried.unwrap_or_else(|| link.pass(now)) + there;
+                let later_stages = carried.map_or(0, |_| link.stages.len() - 1);
+                let unqueued = (numbers.len() + later_stages) as f64 * link.block_time;
                 let queue = nanos((left_at - now - unqueued).max(0.0));
                 let arrived_at = &mut self.connections[id].arrived_at;
                 *arrived_at = arrived_at.max(left_at);
                 let at = *arrived_at;
-                return self.at(at, id, Event::Arrive(from, to, [queue, waited]));
+                return self.at(at, id, Event::Arrive(write, [queue, waited]));
             }
-            Event::Arrive(from, to, [queue, mut waited]) => {
+            Event::Arrive(write, [queue, mut waited]) => {
                 let mut way_back = path.round_trip / 2.0;
                 if path.direction == Out {
                     let back = self.wait_back(path);
@@ -317,16 +350,17 @@ impl Network {
                 let answered_at = &mut self.connections[id].answered_at;
                 *answered_at = answered_at.max(now + way_back);
                 let at = *answered_at;
-                return self.at(at, id, Event::Learn(from, to, [queue, waited]));
+                return self.at(at, id, Event::Learn(write, [queue, waited], nanos(at - START)));
             }
-            Event::Learn(from, to, queues) => {
-                self.learn(id, from, to, queues.map(|it| it as f64 / 1e9))
+            Event::Learn(write, queues, came) => {
+                self.connections[id].pacer.on_read((now - START - came as f64 / 1e9).max(0.0));
+                self.learn(id, write, queues.map(|it| it as f64 / 1e9))
             }
         }
         self.poll(id);
     }
 
-    fn learn(&mut self, id: usize, from: u64, to: u64, [queue, back]: [f64; 2]) {
+    fn learn(&mut self, id: usize, Write { from, to, ping }: Write, [queue, back]: [f64; 2]) {
         let (now, it) = (self.now, &mut self.connections[id]);
         let Path { direction, round_trip, clock, lie, .. } = it.path;
         it.arrived = it.arrived.max(to);
@@ -339,7 +373,7 @@ impl Network {
             it.pacer.on_kernel(Some((it.smoothed + lie + it.path.late_acks, it.shortest)), now);
             it.pacer.on_packets(it.path.packets.0, to as u32 * u32::from(it.path.packets.1), now);
         }
-        if direction == In {
+        if direction == In && to > from {
             it.pacer.on_moved(In, (to - from) as u32, now);
         }
         let ahead = clock.0 + clock.1 * (now - START);
@@ -349,7 +383,7 @@ impl Network {
         if it.path.sends_times {
             it.pacer.on_transits(transits.map(Some), now);
         }
-        it.pacer.on_pong(to, now);
+        it.pacer.on_pong(ping, now);
     }
 
     pub(super) fn poll(&mut self, id: usize) {
@@ -378,20 +412,34 @@ impl Network {
                 let due =
                     it.pacer.due().filter(|due| it.due.is_none_or(|at| at <= now || *due < at));
                 it.due = due.or(it.due);
+                if it.pacer.wants_ping() {
+                    self.write(id, from);
+                }
                 return due.into_iter().for_each(|due| self.at(due + 0.0005, id, Event::Poll));
             }
             (it.sent, it.writes) = (it.sent + u64::from(blocks), it.writes + 1);
-            let to = it.sent;
-            it.pacer.on_ping(to, now);
-            let (mark, way_there, back) = if path.direction == Out {
+            let mark = if path.direction == Out {
                 it.pacer.on_moved(Out, blocks, now);
-                (Mark::Pong(to), 0.0, 0.0)
+                Mark::Pong(it.sent)
             } else {
-                let (back, host) = (self.wait_back(path), self.host_delay(path.host));
-                (Mark::Credit(StreamId(1), to), path.round_trip / 2.0 + host, back)
+                Mark::Credit(StreamId(1), it.sent)
             };
-            self.connections[id].pacer.spend(path.direction, blocks, mark, now);
-            self.at(now + way_there + back, id, Event::Enqueue(from, to, nanos(back)));
+            it.pacer.spend(path.direction, blocks, Some(mark), now);
+            self.write(id, from);
         }
+    }
+
+    /// Sends the blocks since that count, or the credit for them, with a ping.
+    fn write(&mut self, id: usize, from: u64) {
+        let (now, it) = (self.now, &mut self.connections[id]);
+        it.pings += 1;
+        it.pacer.on_ping(it.pings, now);
+        let (path, write) = (it.path, Write { from, to: it.sent, ping: it.pings });
+        let (mut way_there, mut back) = (0.0, 0.0);
+        if path.direction == In {
+            back = self.wait_back(path);
+            way_there = path.round_trip / 2.0 + self.host_delay(path.host);
+        }
+        self.at(now + way_there + back, id, Event::Enqueue(write, nanos(back)));
     }
 }

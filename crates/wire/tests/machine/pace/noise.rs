@@ -94,3 +94,61 @@ fn t_71_a_peer_is_not_taken_for_noisy_while_packets_are_lost() {
     });
     assert!(lossy < clean / 2.0, "{lossy}, {clean}");
 }
+
+/// What bulk keeps of TCP's rate, from five seconds after a path of that round trip has been changed.
+fn kept_after(link: &Link, round_trip: f64, change: impl Fn(&mut Network)) -> f64 {
+    let kept = |direction| {
+        let [alone, paced] = [false, true].map(|has_pacer| {
+            let tcp_window = link.blocks_in(0.2) / 60;
+            let path = Path { direction, has_pacer, tcp_window, round_trip, ..NEAR };
+            let mut network = Network::of(vec![link.clone()], [path; 60]);
+            network.run(3.0);
+            change(&mut network);
+            network.run(5.0);
+            network.run(6.0).used()
+        });
+        paced / alone
+    };
+    kept(Out).min(kept(In))
+}
+
+#[test]
+fn t_71_a_route_that_becomes_a_little_longer_does_not_starve_bulk() {
+    for longer in [0.004, 0.01] {
+        let kept = kept_after(&Link::switch(2000.0), 0.0007, |network| {
+            network.connections.iter_mut().for_each(|it| it.path.round_trip = longer);
+        });
+        assert!(kept > 0.9, "{longer}: {kept}");
+    }
+}
+
+#[test]
+fn t_71_nor_does_a_machine_that_begins_to_lose_half_of_its_time() {
+    for stalls in [Stalls(0.01, 0.5), Stalls(0.006, 0.7)] {
+        let kept = kept_after(&Link::tunnel(3000.0, Stalls(0.002, 0.2)), 0.002, |network| {
+            network.stall_links(stalls);
+            for it in &mut network.connections {
+                (it.path.stalls, it.path.jitter) = (stalls, (0.0002, 0.003));
+            }
+        });
+        assert!(kept > 0.45, "{}: {kept}", stalls.1);
+    }
+}
+
+#[test]
+fn t_71_links_to_servers_are_free_only_while_clients_are_held_to_a_wide_window() {
+    let noisy = Path { round_trip: 0.0013, stalls: Stalls(0.002, 0.2), ..NEAR };
+    let tunnel = Link::tunnel(3000.0, Stalls(0.002, 0.2));
+    for (link, client, clients, is_held) in [
+        (tunnel.clone(), noisy, 32, false),
+        (tunnel, noisy, 0, true),
+        (Link::switch(400.0), NEAR, 32, true),
+    ] {
+        let server =
+            Path { is_dialled: true, tcp_window: if clients > 0 { 4 } else { 512 }, ..client };
+        let mut network =
+            Network::of(vec![link], [server].into_iter().chain(vec![client; clients]));
+        network.run(4.0);
+        assert_eq!(network.connections[0].pacer.is_holding(Out), is_held, "{clients}");
+    }
+}
