@@ -68,7 +68,7 @@ impl Prometheus {
 
 /// Names follow Prometheus's conventions, and no label could take a value for each request.
 pub(crate) fn check_names(metrics: &str) {
-    const LABELS: &str = "bucket commit file kind le level method name operation outcome role status task tenant version waiting_for";
+    const LABELS: &str = "bucket commit distance file kind le level method name operation outcome role status task tenant version waiting_for";
     for line in metrics.lines() {
         if let Some((name, kind)) = line.strip_prefix("# TYPE ").and_then(|it| it.split_once(' ')) {
             assert!(name.starts_with("keelhaul_") || name.starts_with("process_"), "{name}");
