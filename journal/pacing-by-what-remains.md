@@ -68,3 +68,4 @@ These are the p99 of gets in ms, and the part of the link. The new figures are o
 - **The empty round trip still earns up to 5 ms,** which only tunnels need. Without it the model's tunnel keeps 86 to 88%, and its test asks for 90.
 - The constants were searched for against the model's tests, and several of those pass narrowly.
 - On the farm, both directions share one tunnel and pause for different times. So a gateway took up to 8 ms of its own queue for noise. The allowance was then bounded, which has not run there.
+- Of the simulator's `--only-load`, seeds 6, 13, 32, 41 and 46 passed with this change. In 59 an upload timed out, and in 33 and 42 a small put still took just over 2 s.
