@@ -1,6 +1,6 @@
 # A slow upload's seals linger on the storage nodes
 
-A slow upload's last stripe travels with its seals, and each node may wait 100 ms for a sync of its heap that it would make anyway. That takes a third of slow uploads'
+A slow upload's last stripe travels with its seals, and each node may wait 100 ms for a sync of its heap that it would make anyway. That takes about a quarter of slow uploads'
 requests to storage away, with a sixth of their packets.
 
 **Status:** in force. It replaces [rounds by the gateways' clocks](seals-in-rounds.md).
@@ -35,6 +35,11 @@ Slow and small puts alone, through one gateway to 48 storage nodes, for each MB 
 | Lingering, with the stripe, if its end mark has come | 159 to 166 | 22 to 26 | 5.9; 9.2 to 9.9 |
 
 A node there has a tenth of the farm's load, so it finds little to share. The syncs that this saves on the farm were reckoned, and not counted.
+
+**On the whole farm** the first build made 119,000 requests that write in a second, and 75,000 with storage links unpaced. It never sent a stripe with its seals on a link that was held at all,
+so it had the most packets just when those were dearest. Nor did it at a checkpoint, of which there were 2,300 a second. [A patch](patches/fewer-requests-for-cells.patch) mends both. It is not applied, since the simulator had not finished with it.
+
+`farm-mix`, on seven nodes and loopback, costs as much CPU as before. In two runs of both programs at once, the gateway had 1.5% less, storage 1 to 3% more, and the catalog 1 to 3% more.
 
 **What it costs.** A slow upload ends up to 100 ms later, as before. Its commit no longer falls in a round with others.
 

@@ -1,9 +1,9 @@
 # Slow streams take fewer and fuller packets
 
 A download's request for credit travels with its blocks, a step's two parts leave together, a very slow reader's steps are longer, and a full batch's last packet waits
-for the next batch. With [lingering seals](lingering-seals.md), that is about an eighth of the farm's packets. What is left is mostly the price of each exchange.
+for the next batch. With [lingering seals](lingering-seals.md), that took the farm's mix from 132 packets for each MB to about 121.
 
-**Status:** in force.
+**Status:** in force, but for [the rest of a cell](#the-rest-of-a-cell), which is [a patch](patches/fewer-requests-for-cells.patch). The simulator had not finished with that.
 
 ## The problem
 
@@ -50,10 +50,41 @@ A batch is kept waiting only if it has nothing but blocks and what leads up to t
 *Wrong guesses.* We took the reads of six blocks for a window that was renewed by halves. They were the two parts of a step of eleven, which lay across two cells. And we expected most
 of the partly full packets to come from batches. They come from exchanges, each of which ends in one.
 
+## The rest of a cell
+
+A step's credit ends anywhere in a cell, so nearly every cell is read twice. With the patch, a slow download reads on to the end of the cell, and keeps the rest for its next step.
+That is an exception to the rule that a download which waits for its client holds no page. So it is made only while two fifths of the budget and 256 MiB are free, and for 8 s.
+
+In one run of slow gets alone, unpaced, requests to storage fell from 9.6 to 5.6 for each MB, and packets from 85 to 75. The machine was overloaded, so some of the second gain is batching by chance.
+**It costs memory:** the gateway held 147 MB for 1,024 downloads. That is taken from its cache, and counts against the tenant. A gateway of 1 GiB with 7,680 streams has little of it to give.
+
+Keeping the rest in the cache would have needed no exception, but the farm is measured with the cache off.
+
+## Repairs and decoding with no fault
+
+On an eighth of the farm, nine chunks a second were counted as repaired. That counter includes moves, and it rose while the keeper was balancing the new cluster. No chunk was saved short of a copy.
+A small farm of stalling machines had no repair.
+
+There 175 to 320 reads a second were decoded, which was a tenth of the bytes that storage sent, since one hiccup ejects a busy node for a second. On the whole farm, whose links are quieter, 88 of 124,000 were.
+So that was left. The remedy would be to ask an ejected node now and then, beside the decoding, and to stop decoding once it is first.
+
+## What the fixes of peers' timers had cost
+
+Nothing that three runs of each could show, on a busy machine. In CPU s/GB:
+
+| | `acbad161` | `5c6c026e` |
+|---|---|---|
+| `bulk-get` | 2.11, 2.39, 2.48 | 2.20, 2.27, 2.17 |
+| `bulk-put` | 4.71, 4.66, 4.77 | 4.50, 5.07, 4.66 |
+| `one-download` | 2.95, 2.34, 2.47 | 2.83, 2.54, 2.52 |
+| `farm-mix` | 6.28, 6.54, 6.02 | 6.53, 7.42, 6.23 |
+| Half of it, with both programs running at once | 9.07, 8.29 | 9.11, 8.34 |
+
+The fourth row looks like a loss, and its small gets' p99 was worse in all three pairs. The fifth, in which both met the same neighbours, shows none in CPU, and the p99 went either way.
+
 ## What stands in the way
 
-An exchange on a quiet link is a request, half a packet more than its bytes need, and an ACK. TCP also acknowledges every second packet, and Linux has no setting for that. So only fewer exchanges would do much.
-A slow get makes ten reads for each MB, where whole cells would be five, because the load generator lets it read only 13 blocks ahead. A gateway could read the rest of the cell and
-keep it, but a download that waits for its client is promised to hold no page.
+An exchange on a quiet link is a request, half a packet more than its bytes need, and an ACK. TCP also acknowledges every second packet, and Linux has no setting for that. So only fewer exchanges would do much,
+and with the patch a cell is little more than one. A slow get still takes five steps for each MB, because the load generator lets it read only 13 blocks ahead.
 
 **Topic:** Speed. On the farm a packet costs the same whatever its size.
