@@ -1,7 +1,7 @@
 //! The rule for when a chunk counts as durable (P1).
 
 use std::future::poll_fn;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -90,13 +90,13 @@ struct Stragglers {
 impl LastCopies {
     /// Returns when each has been synced, has failed, or is late.
     pub(crate) async fn wait(self) {
-        self.beside(async {}).await;
+        self.beside(pin!(async {})).await;
     }
 
-    /// The same, and when `work` has ended. None is late before that.
-    pub async fn beside<F: Future>(self, work: F) -> F::Output {
+    /// The same, and when `work` has ended. None is late before that. A future that was passed whole would be kept
+    /// twice in this one, and so in every put that waits for its commit (P5.l).
+    pub async fn beside<F: Future>(self, mut work: Pin<&mut F>) -> F::Output {
         let Some(mut rest) = self.0 else { return work.await };
-        let mut work = pin!(work);
         let output = poll_fn(|cx| {
             _ = rest.poll(cx);
             work.as_mut().poll(cx)

@@ -4,6 +4,7 @@
 //! earlier step truthfully says "no effect", and only the catalog's can say "unknown" (O-12).
 
 use std::mem;
+use std::pin::pin;
 use std::time::Duration;
 
 use keelhaul_catalog::{Body, Catalog, Resume, Write, WriteRequest};
@@ -83,7 +84,7 @@ pub(crate) fn put(call: Call<'_>, mut put: Box<Put>) -> impl Future<Output = Ans
             let stored = stored.await;
             let answer = match stored {
                 Ok((work, body, last_copies)) => {
-                    last_copies.beside(commit(call, &write, body, work)).await
+                    last_copies.beside(pin!(commit(call, &write, body, work))).await
                 }
                 Err(error) => Err(unless_decided(&write, error).await),
             };
