@@ -216,7 +216,12 @@ impl<C: Channel> Link<C> {
     async fn watch(&self, connection: &C, last_used: &mut Instant) -> bool {
         let mut makes_room = false;
         while !makes_room && connection.is_usable() && !self.is_idle(last_used) {
-            self.set_down((connection.silence() > SUSPECT_AFTER).then_some("no answer to a ping"));
+            let is_silent = || connection.silence() > SUSPECT_AFTER;
+            // The start of a pause of ours counts as silence, and the answer may be in the socket.
+            if is_silent() && !self.is_down() {
+                sleep(POLL).await;
+            }
+            self.set_down(is_silent().then_some("no answer to a ping"));
             let is_quiet = connection.open_requests() == 0 && connection.silence().is_zero();
             let dozes = is_quiet && last_used.elapsed() >= SUSPECT_AFTER / 2;
             self.dozing.store(dozes, Relaxed);
