@@ -37,6 +37,8 @@ pub(crate) struct Scheduler {
     run: u8,
     /// Blocks that new streams have sent while bulk waited, and that bulk's have not made up for.
     ahead: u8,
+    /// The last new stream to send is to become bulk.
+    was_long: bool,
 }
 
 impl Scheduler {
@@ -62,10 +64,10 @@ impl Scheduler {
             return self.new.remove(self.new.iter().position(|it| !it.1)?);
         }
         if self.bulk.is_empty() {
-            return self.new.pop_front();
+            return self.next_new();
         }
         if self.ahead < MAX_AHEAD
-            && let Some(next) = self.new.pop_front()
+            && let Some(next) = self.next_new()
         {
             self.ahead += 1;
             return Some(next);
@@ -75,6 +77,12 @@ impl Scheduler {
             false => (self.ahead - (usize::from(MAX_AHEAD) / self.bulk.len()).max(1) as u8, 0),
         };
         self.bulk.pop_front().map(|id| (id, true))
+    }
+
+    /// A small body has every other turn, however many transfers have just begun.
+    fn next_new(&mut self) -> Option<(StreamId, bool)> {
+        let small = self.was_long.then(|| self.new.iter().position(|it| !it.1)).flatten();
+        self.new.remove(small.unwrap_or(0)).inspect(|it| self.was_long = it.1)
     }
 
     /// Puts back the stream that `next` gave, which has sent a block and has more.

@@ -221,6 +221,9 @@ impl State {
             End::Server(_) => None,
         };
         let id = id.ok_or(Error::Unsent(Loss::Closed))?;
+        if open.end.is_none() {
+            self.wire.mark_bulk(id);
+        }
         let following = |limit| {
             let first =
                 self.supply.bounds().first_among(self.streams.len(), self.supply.lone_window);

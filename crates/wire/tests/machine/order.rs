@@ -52,6 +52,17 @@ fn t_41_a_new_stream_goes_ahead_of_bulk_for_sixteen_blocks() {
 }
 
 #[test]
+fn t_41_a_small_body_has_every_other_turn_among_transfers_that_have_just_begun() {
+    let mut server = busy_server(101, 0);
+    for id in (1..=100).map(StreamId) {
+        server.mark_bulk(id);
+        queue(&mut server, id, 16);
+    }
+    queue(&mut server, StreamId(101), 3);
+    assert_eq!(senders(&mut server, 8), [1, 101, 2, 101, 3, 101, 4, 5]);
+}
+
+#[test]
 fn t_41_bulk_streams_take_equal_turns() {
     let mut server = busy_server(3, 3);
     assert_eq!(senders(&mut server, 48), [[1; 8], [2; 8], [3; 8]].concat().repeat(2));
