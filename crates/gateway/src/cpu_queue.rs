@@ -51,17 +51,18 @@ const MOST_RATE: f64 = 1000.0;
 /// For a request that gives no time of its own, as a watch does not. It is half of a client's usual timeout.
 const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
-/// The *window* shrinks while small requests usually take longer than this, and ticks miss the shorter target.
-/// Either alone is no sign of a crowd: disks and links can be slow, and bulk keeps a gateway busy.
+/// The *window* shrinks while small requests usually take longer than this and twice their calm time, and ticks miss the
+/// shorter target. None alone is a sign of a crowd: disks and links can be slow, and bulk or a busy host makes ticks late.
 const SLOW: Duration = Duration::from_millis(20);
 /// In permits for each thread. The least is 80 gets or 20 puts. More makes larger batches, which cost less, and
 /// every request waits longer.
 const LEAST_WINDOW: f64 = 320.0;
 const MOST_WINDOW: f64 = 1e6;
 
-/// What small work, bulk and flushes may each have of a refill. The rate rises until the cores are busy, so
-/// any has them all if the others are idle, and under overload none can starve another.
-const SHARES: [f64; 3] = [2.0 / 3.0, 1.0 / 3.0, 1.0 / 3.0];
+/// What small work may have of a refill, and what the starts, the bulk and the flushes of transfers may. The rate rises
+/// until the cores are busy, so any has them all if the others are idle, and under overload none can starve another.
+const SMALL_SHARE: f64 = 2.0 / 3.0;
+const TRANSFERS_SHARES: [f64; 3] = [2.0 / 3.0, 1.0 / 3.0, 1.0 / 3.0];
 
 /// A live stream needs dozens of turns a second, and behind thousands of transfers it would get one in
 /// many seconds. So its flushes have the third share, since a gateway has no background work.
@@ -75,6 +76,9 @@ pub(crate) enum Step {
     Lookup,
     /// Starting one that will commit.
     Write,
+    /// Starting either, if it is known to be a transfer.
+    BeginDownload,
+    BeginUpload,
     /// Reading so many blocks of a bulk transfer.
     ReadBlocks(u32),
     /// Writing so many.
@@ -86,10 +90,14 @@ pub(crate) enum Step {
 }
 
 impl Step {
+    fn is_small(self) -> bool {
+        matches!(self, Self::Lookup | Self::Write)
+    }
+
     fn permits(self) -> (Priority, u32) {
         match self {
-            Self::Lookup => (Priority::Small, 4),
-            Self::Write => (Priority::Small, 16),
+            Self::Lookup | Self::BeginDownload => (Priority::Small, 4),
+            Self::Write | Self::BeginUpload => (Priority::Small, 16),
             Self::ReadBlocks(blocks) => (Priority::Bulk, 4 + blocks),
             Self::WriteBlocks(blocks) => (Priority::Bulk, 8 + 3 * blocks),
             Self::ReadFlush(blocks) => (FLUSHES, Self::ReadBlocks(blocks).permits().1),
@@ -99,7 +107,10 @@ impl Step {
 }
 
 pub(crate) struct CpuQueue {
-    queue: FairQueue,
+    small: FairQueue,
+    /// When connections have been lost, all their transfers begin at once. Small work must not wait for those starts,
+    /// nor they for the far larger steps of bulk.
+    transfers: FairQueue,
     /// Whose step was the last to come, and when that last changed.
     latest: Mutex<(Option<Tenant>, Option<Instant>)>,
     under_way: Mutex<UnderWay>,
@@ -112,7 +123,8 @@ impl CpuQueue {
     pub(crate) fn new() -> Self {
         let (latest, under_way, exhausted) = Default::default();
         Self {
-            queue: FairQueue::new(SHARES.map(|_| 0)),
+            small: FairQueue::new([0]),
+            transfers: FairQueue::new(TRANSFERS_SHARES.map(|_| 0)),
             latest,
             under_way,
             epoch: Instant::now(),
@@ -121,18 +133,18 @@ impl CpuQueue {
     }
 
     /// Returns when a request may start, or refuses it (O-75, O-76). It gives up its place in the queue once
-    /// its client is `gone`.
+    /// its client is `gone`. A transfer gets no ticket.
     pub(crate) async fn admit<F: Future<Output = Error>>(
         &self,
         request: &RequestContext,
         step: Step,
         gone: impl FnOnce() -> F,
-    ) -> Result<Ticket, Error> {
+    ) -> Result<Option<Ticket>, Error> {
         if !self.try_spend(request, step) {
             // Nothing has begun, and the wait holds up no other client. A refusal costs the cores a good part
             // of a request, and only brings a retry, so a client that can wait is held back by its slots.
             let longest = request.halfway().map_or(LONGEST_WAIT, |it| it - Instant::now());
-            if self.queue.has_waited(&placed(request, step).0, longest) {
+            if self.queue_for(step).has_waited(&placed(request, step).0, longest) {
                 return Err(overloaded("the gateway"));
             }
             Box::pin(async {
@@ -147,8 +159,8 @@ impl CpuQueue {
         if request.is_expired() {
             return Err(overloaded("the gateway"));
         }
-        let mut under_way = self.under_way.lock();
-        Ok(under_way.begin(step.permits().1, self.now_ms()))
+        let begin = || self.under_way.lock().begin(step.permits().1, self.now_ms());
+        Ok(step.is_small().then(begin))
     }
 
     /// A request that was admitted has ended.
@@ -173,14 +185,18 @@ impl CpuQueue {
     pub(crate) fn try_spend(&self, request: &RequestContext, step: Step) -> bool {
         let (request, permits) = placed(request, step);
         self.note_tenant(request.tenant);
-        self.queue.try_acquire(&request, permits).map(Permit::spend).is_some()
+        self.queue_for(step).try_acquire(&request, permits).map(Permit::spend).is_some()
     }
 
     async fn wait(&self, request: &RequestContext, step: Step) {
         let (request, permits) = placed(request, step);
         // In this order, or the refill could come and go before there was a waiter to see.
         let signal = async { self.exhausted.notify_one() };
-        join(self.queue.acquire(&request, permits), signal).await.0.spend();
+        join(self.queue_for(step).acquire(&request, permits), signal).await.0.spend();
+    }
+
+    fn queue_for(&self, step: Step) -> &FairQueue {
+        if step.is_small() { &self.small } else { &self.transfers }
     }
 
     fn note_tenant(&self, tenant: Tenant) {
@@ -202,11 +218,13 @@ impl CpuQueue {
         loop {
             let (target, count) = (self.target(), self.under_way.lock().count(self.now_ms()));
             let under_way = f64::from(count.permits) / threads;
-            let mut permits = SHARES.map(|share| share * threads * refill(rate, tick, target));
+            let whole = threads * refill(rate, tick, target);
             // While a window that has shrunk drains, a modest client's request can still start.
             let room = ((window - under_way) * threads).max(f64::from(count.ended) / 2.0);
-            permits[0] = permits[0].min(room);
-            let (spent, is_waited_for) = self.queue.refill(&permits.map(|it| it as u32));
+            let small = self.small.refill(&[room.min(SMALL_SHARE * whole) as u32]);
+            let transfers = self.transfers.refill(&TRANSFERS_SHARES.map(|it| (it * whole) as u32));
+            self.under_way.lock().has_backlog = small.1;
+            let (spent, is_waited_for) = (small.0 + transfers.0, small.1 || transfers.1);
             // A gateway that starts next to nothing is not the cause of its delay, and need not tick.
             let is_busy = is_waited_for
                 || spent as f64 >= LEAST_RATE * threads * millis(tick)
@@ -220,7 +238,8 @@ impl CpuQueue {
             one_round().await;
             tick = started.elapsed();
             rate = next_rate(rate, if is_busy { tick.div_duration_f64(target) } else { 0.0 });
-            let is_crowded = is_busy && tick > SHARED_TARGET && count.usual > SLOW;
+            let is_crowded =
+                is_busy && tick > SHARED_TARGET && count.usual > SLOW.max(2 * count.calm);
             window = next_window(window, tick, is_crowded.then_some(under_way));
         }
     }
@@ -354,7 +373,7 @@ mod tests {
                     let (end, ended) = oneshot::channel::<()>();
                     started.send(end).unwrap();
                     _ = ended.await;
-                    cpu.end(it, true);
+                    cpu.end(it.unwrap(), true);
                 }
             });
         }
@@ -369,6 +388,48 @@ mod tests {
             counts.push(under_way.len());
         }
         assert!(counts[800..].iter().all(|it| (5..30).contains(it)), "{counts:?}");
+    }
+
+    /// Every tick is late, and a request takes 100 ms however many are under way.
+    #[tokio::test(start_paused = true)]
+    async fn p6_a_busy_host_and_a_long_path_do_not_close_the_window() {
+        let (cpu, mut calls) = (running(), JoinSet::new());
+        for step in 0..2050 {
+            // The least window has room for 20 of these.
+            for _ in 0..if step == 2000 { 200 } else { 1 } {
+                let (cpu, began) = (cpu.clone(), Instant::now());
+                calls.spawn(async move {
+                    let ticket = cpu.admit(&request("farm"), Step::Write, pending).await.unwrap();
+                    let waited = began.elapsed();
+                    sleep(Duration::from_millis(100)).await;
+                    cpu.end(ticket.unwrap(), true);
+                    waited
+                });
+            }
+            advance(Duration::from_millis(15)).await;
+            for _ in 0..30 {
+                tokio::task::yield_now().await;
+            }
+        }
+        let longest = calls.join_all().await.into_iter().max().unwrap();
+        assert!(longest < Duration::from_millis(700), "{longest:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn p6_a_small_request_does_not_wait_for_transfers_that_begin() {
+        let (cpu, mut storm) = (running(), JoinSet::new());
+        for step in [Step::BeginUpload, Step::BeginDownload].repeat(20_000) {
+            let cpu = cpu.clone();
+            storm.spawn(async move { cpu.admit(&request("farm"), step, pending).await.map(drop) });
+        }
+        sleep(10 * TICK).await;
+        for _ in 0..10 {
+            let admitted = cpu.admit(&request("farm"), Step::Write, pending).now_or_never();
+            assert!(admitted.is_some_and(|it| it.is_ok()));
+        }
+        let started = Instant::now();
+        storm.join_all().await;
+        assert!(started.elapsed() > 50 * SHARED_TARGET, "the storm was not held back");
     }
 
     #[tokio::test(start_paused = true)]

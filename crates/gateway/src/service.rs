@@ -12,7 +12,7 @@ use keelhaul_model::object::request::Operation;
 use keelhaul_model::object::{Request, Via, Welcome};
 use keelhaul_model::{Error, ErrorKind, Outcome, now_ms};
 use keelhaul_mux::{Admitted, Budget, Code, Hello, Probe, ServerStream, Service};
-use keelhaul_queue::{Client, RequestContext};
+use keelhaul_queue::RequestContext;
 use prost::Message;
 use tracing::Instrument;
 
@@ -39,9 +39,6 @@ const MAX_WELCOME_BYTES: usize = keelhaul_mux::MAX_MESSAGE - 1024;
 /// For each connection that asks. With this many, a put that waits for a disk holds up no get.
 const RESERVED_SLOTS: u32 = 4;
 
-/// Makes another client's number of a client's own.
-const TRANSFERS: u16 = 0x5555;
-
 /// Shorter logs more of an outage's failures, and fills the log sooner.
 const WARNING_SPACING_MS: u64 = 100;
 
@@ -51,6 +48,8 @@ impl Call<'_> {
         let step = match self.activity.kind() {
             // An operator who is only watching is not refused, and does not count as a second tenant.
             Kind::Admin => return Ok(()),
+            _ if self.is_resumed_download => Step::BeginDownload,
+            _ if !self.context.priority.is_small() => Step::BeginUpload,
             Kind::Get
             | Kind::WaitingGet
             | Kind::Follow
@@ -62,13 +61,9 @@ impl Call<'_> {
         self.gateway.standing.check().await?;
         // A gateway that has just started may only now have heard the storage nodes' date.
         clock::check_unexpired(self.gateway, &self.session.pass.claims)?;
-        // A client's transfers may all begin or resume at once, so they take their turns apart from its small operations.
-        let Client(client) = self.context.client;
-        let is_apart = self.is_resumed_download || !self.context.priority.is_small();
-        let client = Client(if is_apart { client ^ TRANSFERS } else { client });
-        let (context, gone) =
-            (RequestContext { client, ..*self.context }, || self.stream.closed().map(gone));
-        self.ticket.set(self.gateway.cpu.admit(&context, step, gone).await?);
+        let gone = || self.stream.closed().map(gone);
+        let ticket = self.gateway.cpu.admit(self.context, step, gone).await?;
+        ticket.into_iter().for_each(|it| self.ticket.set(it));
         if !self.context.priority.is_small() {
             self.become_transfer();
         }

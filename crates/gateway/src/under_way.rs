@@ -17,6 +17,11 @@ const MOST_MS: u32 = 2000;
 /// The estimate of the usual time moves by one part in so many with each request.
 const STEP_PARTS: u32 = 16;
 
+/// The calm time rises to the usual one in about so long. An overload that builds up more slowly passes for calm.
+const CALM_WITHIN_MS: f32 = 5000.0;
+/// Twice this is less than the usual time can be, so even that overload is noticed in the end.
+const MOST_CALM_MS: f32 = 200.0;
+
 /// When a request began, in milliseconds that wrap round, and its permits.
 #[derive(Clone, Copy)]
 pub(crate) struct Ticket(u32, u32);
@@ -43,6 +48,8 @@ pub(crate) struct Count {
     pub(crate) ended: u32,
     /// How long a small request takes once it has begun.
     pub(crate) usual: Duration,
+    /// What that has been while none had to wait to begin. Holding them back would not shorten it.
+    pub(crate) calm: Duration,
 }
 
 #[derive(Default)]
@@ -53,6 +60,11 @@ pub(crate) struct UnderWay {
     ended: u32,
     /// An estimate of the median.
     usual_ms: u32,
+    calm_ms: f32,
+    /// When the last small request ended.
+    ended_ms: u32,
+    /// Some are waiting to begin.
+    pub(crate) has_backlog: bool,
 }
 
 impl UnderWay {
@@ -80,13 +92,19 @@ impl UnderWay {
                 true => (self.usual_ms + step.max(1)).min(MOST_MS / USUAL_REQUESTS),
                 false => self.usual_ms - step,
             };
+            let since_ms = age(mem::replace(&mut self.ended_ms, now_ms)).min(LEAST_MS) as f32;
+            let (usual_ms, calm_ms) = (MOST_CALM_MS.min(self.usual_ms as f32), &mut self.calm_ms);
+            if !self.has_backlog || usual_ms < *calm_ms {
+                *calm_ms += (usual_ms - *calm_ms) * since_ms / CALM_WITHIN_MS;
+            }
         }
     }
 
     pub(crate) fn count(&mut self, now_ms: u32) -> Count {
         let (ended, usual) =
             (mem::take(&mut self.ended), Duration::from_millis(self.usual_ms.into()));
-        Count { permits: self.permits(now_ms), ended, usual }
+        let calm = Duration::from_millis(self.calm_ms as u64);
+        Count { permits: self.permits(now_ms), ended, usual, calm }
     }
 
     fn permits(&mut self, now_ms: u32) -> u32 {
