@@ -41,6 +41,7 @@ func (p *pool) monitor() {
 		p.mu.Lock()
 		p.lookForDoubt(time.Now())
 		p.moveWork(time.Now())
+		p.lookAtShares(time.Now())
 		p.compare(time.Now())
 		p.mu.Unlock()
 	}
@@ -55,7 +56,7 @@ func (p *pool) lookForDoubt(now time.Time) {
 	for _, c := range p.open {
 		lag, isNews := c.Lag(best, pollPeriod)
 		if isNews {
-			c.load.Record(lag, now) // so that no request has to find out that it is still slow
+			c.load.RecordLag(lag, now) // so that no request has to find out that it is still slow
 		}
 		// One with little work has too few pings for that, and a comparison may show that an old ping was late.
 		if lag > lateLag {
@@ -77,7 +78,7 @@ func (c *connection) judge(now time.Time) {
 	switch c.status = c.record.Status(now); {
 	case c.State().Silent:
 		c.status = silent
-	case c.status == slow && c.replacesSlow:
+	case c.status == slow && (c.replacesSlow || c.doesItsPart):
 		c.status = ejected
 	case c.status >= slow:
 		c.gateway.shunned.Begin(now)

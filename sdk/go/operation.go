@@ -56,6 +56,8 @@ type operation struct {
 	wasRetried bool
 	wasRekeyed bool
 	doubt      doubt
+	// hasAskedRelief means that a download has asked the connection that relieved its own, and in vain.
+	hasAskedRelief bool
 
 	waitMs *uint32 // the field of request that says how long to wait for a write, or nil
 }

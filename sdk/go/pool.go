@@ -38,10 +38,10 @@ const (
 	// While the pool makes its first connections, each takes only so many streams. A burst that all went
 	// to the first would have one connection's rate, which on a lossy link is far less than the link's.
 	earlyStreams = 2
-	// A small operation passes over a connection that costs this much more than so many times the
-	// cheapest, as in crates/client/src/pool/route.rs.
+	// A small operation passes over a connection that costs this much more than the cheapest, and so much
+	// of that again, as in crates/client/src/pool/route.rs.
 	costSlack = 2 * time.Millisecond
-	costRatio = 2
+	costParts = 4
 )
 
 type gateway struct {
@@ -74,6 +74,15 @@ type connection struct {
 	// replacesSlow means that it replaced a slow one. It is not left for being slow too, since
 	// its own bulk may be what delays its pings.
 	replacesSlow bool
+	share
+}
+
+// standing is its status, for the choice of which connections to replace.
+func (c *connection) standing() health.Status {
+	if c.isBehind {
+		return max(c.status, slow)
+	}
+	return c.status
 }
 
 // pool keeps a few connections, spread over the gateways. It begins to dial only when there is work.
@@ -248,7 +257,7 @@ func (p *pool) choose(avoid avoidance, small bool) (best *connection, ideal bool
 	}
 	cheapest := slices.MinFunc(candidates, func(a, b candidate) int { return cmp.Or(a.standing-b.standing, cmp.Compare(a.cost, b.cost)) })
 	candidates = slices.DeleteFunc(candidates, func(c candidate) bool {
-		return c.standing > cheapest.standing || (small && c.cost > costRatio*cheapest.cost+costSlack)
+		return c.standing > cheapest.standing || (small && c.cost > cheapest.cost+cheapest.cost/costParts+costSlack)
 	})
 	chosen := slices.MinFunc(candidates, func(a, b candidate) int { return a.streams - b.streams })
 	return chosen.connection, chosen.standing == 0 && chosen.streams == 0
@@ -303,7 +312,7 @@ func (p *pool) grow(avoid *gateway) {
 		}
 	}
 	for _, c := range connections {
-		if c.status >= slow {
+		if c.standing() >= slow {
 			excess[c.gateway] += 2 * p.config.Connections
 		} else {
 			count(c.gateway)
@@ -412,7 +421,7 @@ func (p *pool) dial(g *gateway, hello []byte) {
 	added := &connection{Conn: conn, gateway: g, origin: welcome.Origin, load: health.NewLoad(now)}
 	if connections, excess := p.usable(); len(connections) >= p.config.Connections {
 		worst := slices.MaxFunc(connections, func(a, b *connection) int {
-			return cmp.Or(int(max(a.status, ejected)-max(b.status, ejected)), excess[a.gateway]-excess[b.gateway])
+			return cmp.Or(int(max(a.standing(), ejected)-max(b.standing(), ejected)), excess[a.gateway]-excess[b.gateway])
 		})
 		if welcome.CutOff && worst.status != silent { // O-79
 			g.cutOffAt = now
@@ -421,8 +430,11 @@ func (p *pool) dial(g *gateway, hello []byte) {
 		}
 		added.replacesSlow = worst.status == slow
 		worst.Retire()
-		// Stalled downloads would keep it open for ever.
-		if worst.gateway != g {
+		if added.isRelief = worst.isBehind; worst.isBehind && worst.gateway != g {
+			worst.relief = added
+		}
+		// Stalled downloads would keep it open for ever. That is borne between two sound gateways.
+		if isSound := (worst.isBehind || worst.isRelief) && worst.status < cutOff; !isSound && worst.gateway != g {
 			worst.GiveUpDownloads()
 		}
 	}

@@ -162,6 +162,9 @@ func (o *operation) overtake(accept func(head []byte) error) bool {
 	if o.opening.Small = o.stream.IsSmall(); o.opening.Small {
 		step = hedge.Read
 	}
+	if o.askRelief(accept) {
+		return true
+	}
 	// With no credit, it is waiting for this client's memory.
 	hasExcuse := func() bool { return !o.stream.HasCreditOut() || o.isQueued(o.try) }
 	for began := since; ; {
@@ -180,19 +183,40 @@ func (o *operation) overtake(accept func(head []byte) error) bool {
 				return false
 			}
 		}
-		if rival.stream.Buffered() && rival.stream.Has(mux.GoalHead) {
-			if head, err := rival.stream.Head(); err == nil && accept(head) == nil {
-				if hedge.HasOutrun(time.Since(rival.opened), time.Since(began)) {
-					o.client.pool.wasOvertaken(o.conn, o.bucket, o.name)
-				}
-				o.stream.GiveUp()
-				o.end(&o.try, false)
-				o.try = rival
-				o.stopTiming()
-				return true
+		if own := o.conn; o.goOnIn(rival, accept) {
+			if hedge.HasOutrun(time.Since(rival.opened), time.Since(began)) {
+				o.client.pool.wasOvertaken(own, o.bucket, o.name)
 			}
+			return true
 		}
-		o.end(&rival, false)
 		tried, since = append(tried, conn.gateway), time.Now()
 	}
+}
+
+// askRelief moves a download to the connection that has relieved its own. That is tried once, and is no race,
+// which a gateway that is only a little slow would win again and again.
+func (o *operation) askRelief(accept func(head []byte) error) bool {
+	conn := o.client.pool.reliefOf(o.conn)
+	if conn == nil || o.hasAskedRelief {
+		return false
+	}
+	rival := o.openRival(conn)
+	rival.stream.Await(mux.GoalBlock, min(2*answerTime, o.clock.Left()/2+1))
+	o.hasAskedRelief = !o.goOnIn(rival, accept)
+	return !o.hasAskedRelief
+}
+
+// goOnIn makes rival the present attempt, if it has a block and accept takes its head. Otherwise it ends it.
+func (o *operation) goOnIn(rival try, accept func(head []byte) error) bool {
+	if rival.stream.Buffered() && rival.stream.Has(mux.GoalHead) {
+		if head, err := rival.stream.Head(); err == nil && accept(head) == nil {
+			o.stream.GiveUp()
+			o.end(&o.try, false)
+			o.try = rival
+			o.stopTiming()
+			return true
+		}
+	}
+	o.end(&rival, false)
+	return false
 }

@@ -143,7 +143,7 @@ func (c *connection) holdsCalls(isBusy bool) bool {
 // isBusy reports whether blocks are crossing it, or its gateway says that it holds them back (T-72).
 func (c *connection) isBusy() bool {
 	state := c.State()
-	return state.TurnWait > 0 || time.Since(state.MovedAt) < doubtAfter
+	return state.TurnWait > 0 || time.Since(state.MovedAt) < doubtAfter+state.Slack
 }
 
 // lags reports whether its latest ping has met a queue.

@@ -194,7 +194,7 @@ impl Client {
 
     /// A view whose operations prefer one of the pool's connections, counted modulo its size.
     ///
-    /// A small operation goes elsewhere while that connection is full, or much slower than another.
+    /// A small operation goes elsewhere while that connection is full, or slower than another.
     /// A transfer does if it gets no slot for half a second, and so does a retry of what that
     /// connection's gateway turned down.
     #[must_use]

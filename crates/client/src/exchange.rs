@@ -14,7 +14,7 @@ use crate::doubt::NoEffect;
 use crate::error::Fault;
 use crate::first_frame::FirstFrame;
 use crate::hedge::Entrant;
-use crate::pool::{Link, Outstanding, Pool, Presence};
+use crate::pool::{Delivery, Link, Outstanding, Pool, Presence, Way};
 use crate::{Attempt, AttemptOutcome, Key, Observer};
 
 /// An open stream. Dropping it cancels the attempt.
@@ -22,6 +22,7 @@ pub(crate) struct Exchange {
     pub(crate) stream: ClientStream,
     pub(crate) gateway: Arc<str>,
     link: Weak<Link>,
+    pub(crate) delivery: Arc<Delivery>,
     pub(crate) began: tokio::time::Instant,
     /// There is one if the attempt may have rivals. Dropping it cancels those.
     pub(crate) entrant: Option<Box<Entrant>>,
@@ -53,6 +54,7 @@ impl Exchange {
             stream,
             gateway: link.gateway.clone(),
             link: Arc::downgrade(link),
+            delivery: link.delivery.clone(),
             began,
             entrant: None,
             is_small,
@@ -127,9 +129,9 @@ impl Exchange {
     }
 
     pub(crate) fn count_sent(&mut self, blocks: &[Block]) {
-        self.record(|attempt| {
-            attempt.bytes_sent += blocks.iter().map(|b| b.len() as u64).sum::<u64>()
-        });
+        let bytes = blocks.iter().map(|b| b.len() as u64).sum::<u64>();
+        self.delivery.add(Way::Up, bytes);
+        self.record(|attempt| attempt.bytes_sent += bytes);
     }
 
     /// Sends a write's end mark. From here on, the write may take effect.

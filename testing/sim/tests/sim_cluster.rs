@@ -135,6 +135,18 @@ fn p5_j_full_links_and_stalls_fail_no_call_move_no_upload_and_cause_no_repair() 
 }
 
 #[test]
+fn p6_a_small_put_does_not_wait_for_a_storm_of_uploads_in_small_sockets() {
+    for seed in [33, 42] {
+        require_focus("--only-load", seed..seed + 1, &["crowded: a storm of transfers began"]);
+    }
+}
+
+#[test]
+fn o_80_enough_connections_leave_a_slow_gateway_and_none_flaps() {
+    require_focus("--only-shares", 0..2, &["shares: a slow gateway was relieved"]);
+}
+
+#[test]
 fn p1_pieces_that_share_zones_survive_the_loss_of_one() {
     require_focus("--in-zones", 0..4, &["zones: one was down under load"]);
 }

@@ -1,6 +1,7 @@
 //! What downloads and follows share: one stream after another, each of which may be lost, or dropped for
 //! the sake of its memory.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Context, Poll};
 
@@ -14,6 +15,7 @@ use super::reclaim::{SharedStream, StandIn, StreamSlot};
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::operation::Operation;
+use crate::pool::{Wait, Way};
 use crate::{Client, Result};
 
 pub(super) const EARLY_END: Fault = Fault::Garbled("the gateway ended the body early");
@@ -75,12 +77,27 @@ impl Inflow {
     pub(super) fn poll(&self, cx: &mut Context<'_>) -> Poll<Result<Arrival, Fault>> {
         let mut slot = self.0.lock();
         slot.unread_since = None;
-        let Some(Exchange { stream, .. }) = &slot.exchange else {
+        let Some(Exchange { stream, delivery, .. }) = &slot.exchange else {
             return Poll::Ready(Ok(Arrival::NoStream));
         };
         stream.poll_recv(cx).map(|block| match block? {
-            Some(block) => Ok(Arrival::Block(block)),
+            Some(block) => {
+                delivery.add(Way::Down, block.len() as u64);
+                Ok(Arrival::Block(block))
+            }
             None => Ok(Arrival::Answer(stream.answer().now_or_never().ok_or(EARLY_END)??)),
+        })
+    }
+
+    /// The next arrival. Meanwhile this counts as a transfer that waits for its gateway.
+    pub(super) fn next(&self) -> impl Future<Output = Result<Arrival, Fault>> {
+        let mut wait: Option<Wait> = None;
+        poll_fn(move |cx| {
+            let arrival = self.poll(cx);
+            if arrival.is_pending() && wait.is_none() {
+                wait = self.with(|it| it.delivery.wait(Way::Down));
+            }
+            arrival
         })
     }
 

@@ -11,7 +11,6 @@ mod reclaim;
 mod stand_in;
 
 use std::fmt;
-use std::future::poll_fn;
 use std::ops::{self, Deref};
 use std::sync::Arc;
 
@@ -66,6 +65,8 @@ pub struct Download {
     fetcher: Fetcher,
     cursor: Cursor,
     inflow: Inflow,
+    /// It has asked the connection that relieved its own, and in vain.
+    has_asked_relief: bool,
     /// Once there has been an error, there is never anything else.
     error: Option<Error>,
 }
@@ -76,7 +77,7 @@ impl Download {
         let stand_in =
             stand_in(client, bucket.clone(), name.clone(), KnownBy::Number(cursor.object.version));
         let inflow = Inflow::new(client, exchange, Some(stand_in));
-        Self { fetcher, cursor, inflow, error: None }
+        Self { fetcher, cursor, inflow, has_asked_relief: false, error: None }
     }
 
     /// Lets others have its memory and its slot until it is next read.
@@ -177,8 +178,7 @@ impl Download {
 
     /// The next block's bytes, or `None` if the download has no stream.
     async fn receive(&mut self) -> Result<Option<Chunk>, Fault> {
-        let arrival = poll_fn(|cx| self.inflow.poll(cx));
-        let arrival = match self.fetcher.operation.wait_briefly(arrival).await {
+        let arrival = match self.fetcher.operation.wait_briefly(self.inflow.next()).await {
             Some(arrival) => arrival,
             // Boxed, so that the many downloads that never wait long do not carry room for it.
             None => Box::pin(self.wait_or_move()).await,

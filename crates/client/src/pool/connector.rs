@@ -1,13 +1,16 @@
 //! The task that keeps one subchannel connected: it redials when the connection is lost,
-//! leaves a gateway that is silent or keeps losing its trials, and returns to its assigned gateway when it can.
+//! leaves a gateway that is silent, keeps losing its trials or is behind, and returns to its assigned gateway when it can.
 
+use std::mem;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::delivery::{Lot, Means};
 use super::dial::Refusal;
 use super::gateways::Address;
 use super::record::Status;
@@ -38,9 +41,10 @@ impl Connector<'_> {
     async fn run(self) {
         self.pool.directory.look_up_names().await;
         let mut next = self.connect_first().await;
-        let mut short_lives = 0;
+        let (mut short_lives, mut is_relief) = (0, false);
         loop {
             let link = self.publish(next);
+            let was_relief = mem::take(&mut is_relief);
             let replacement = tokio::select! {
                 () = link.connection.unusable() => {
                     // Unlike one that only lost a connection, a draining gateway will take no more.
@@ -58,14 +62,21 @@ impl Connector<'_> {
                     tracing::info!(from = %link.gateway, to = %other.gateway, "left a gateway that lost its trials");
                     Some(other)
                 }
+                other = self.leave_behind(&link) => {
+                    tracing::info!(from = %link.gateway, to = %other.gateway, "left a gateway that delivers too little");
+                    link.is_relieved.store(true, Relaxed);
+                    is_relief = true;
+                    Some(other)
+                }
                 assigned = self.return_to_assigned(&link) => Some(assigned),
             };
             // A connection that ends at once counts as a failed dial.
             let is_short_lived = link.welcomed_at.elapsed() < ANSWER_TIME;
             short_lives = if is_short_lived { short_lives + 1 } else { 0 };
             self.retire(&link);
-            // Stalled downloads would keep the old connection open for ever.
-            if replacement.as_ref().is_some_and(|next| next.address != link.address) {
+            // Stalled downloads would keep the old connection open for ever. That is borne between two sound gateways.
+            let is_sound = (is_relief || was_relief) && link.status() < Status::CutOff;
+            if !is_sound && replacement.as_ref().is_some_and(|next| next.address != link.address) {
                 link.connection.give_up();
             }
             next = match replacement {
@@ -107,6 +118,7 @@ impl Connector<'_> {
 
     fn publish(self, link: Arc<Link>) -> Arc<Link> {
         self.pool.subchannels[self.index].retiring.lock().retain(|old| !Arc::ptr_eq(old, &link));
+        link.is_relieved.store(false, Relaxed);
         self.pool.directory.gateways.lock().settle(self.index, link.address.clone());
         if let Some(observer) = &self.pool.observer {
             observer.connected(self.index, &link.gateway);
@@ -208,25 +220,52 @@ impl Connector<'_> {
         }
     }
 
-    /// Returns a connection to another gateway, once `link`'s has lost every trial for a while. A subchannel
-    /// leaves only its assigned gateway for being slow: its own bulk may be what delays its trials.
+    /// Returns a connection to another gateway, once `link`'s has lost every trial for a while.
     async fn leave_outrun(self, link: &Link) -> Arc<Link> {
-        let gateways = &self.pool.directory.gateways;
         loop {
             link.until(|status| matches!(status, Status::Slow | Status::CutOff)).await;
-            let is_assigned = gateways.lock().assigned(self.index).as_ref() == Some(&link.address);
-            let retiring = self.pool.subchannels[self.index].retiring.lock().len();
-            let other = self.reusable(|address| *address != link.address);
-            if link.status() == Status::CutOff
-                || is_assigned && (other.is_some() || retiring < MAX_RETIRING)
-            {
-                gateways.lock().shun(&link.address);
-                return match other {
-                    Some(other) => other,
-                    None => self.connect(Some(&link.address)).await,
-                };
+            // All the clients of one that is only busy would leave together, and come back together.
+            let is_busy = || link.delivery.means().does_its_part(&self.deliveries_beside(link));
+            if link.status() == Status::CutOff || !is_busy() && self.may_leave(link) {
+                self.pool.directory.gateways.lock().shun(&link.address);
+                return self.replace(link).await;
             }
             sleep(ANSWER_TIME).await;
+        }
+    }
+
+    /// Returns a connection to another gateway, once `link` has been [behind](super::delivery) and the lot has fallen on it.
+    async fn leave_behind(self, link: &Link) -> Arc<Link> {
+        let mut lot = Lot::default();
+        loop {
+            sleep(at_least(SETTLE_TIME * 2 / 3)).await;
+            let shortfall = link.delivery.means().shortfall_among(&self.deliveries_beside(link));
+            let chance = lot.chance(shortfall);
+            if chance > 0.0 && rand::random_bool(chance) && self.may_leave(link) {
+                self.pool.directory.gateways.lock().relieve(&link.address);
+                return self.replace(link).await;
+            }
+        }
+    }
+
+    /// What the connections to other gateways deliver.
+    fn deliveries_beside(self, link: &Link) -> Vec<Means> {
+        let others = (0..self.pool.size()).filter_map(|it| self.pool.link(it));
+        others.filter(|it| it.gateway != link.gateway).map(|it| it.delivery.means()).collect()
+    }
+
+    /// A subchannel leaves only its assigned gateway for being slow. Its own work may be the cause, and would follow it.
+    fn may_leave(self, link: &Link) -> bool {
+        let assigned = self.pool.directory.gateways.lock().assigned(self.index);
+        let retiring = self.pool.subchannels[self.index].retiring.lock().len();
+        assigned.as_ref() == Some(&link.address)
+            && (retiring < MAX_RETIRING || self.reusable(|it| *it != link.address).is_some())
+    }
+
+    async fn replace(self, link: &Link) -> Arc<Link> {
+        match self.reusable(|address| *address != link.address) {
+            Some(other) => other,
+            None => self.connect(Some(&link.address)).await,
         }
     }
 

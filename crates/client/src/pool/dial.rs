@@ -142,6 +142,8 @@ impl Directory {
                 Ok(Arc::new(Link {
                     connection,
                     load: Load::new(Instant::now()),
+                    delivery: Arc::default(),
+                    is_relieved: false.into(),
                     status: Default::default(),
                     record: Default::default(),
                     address,

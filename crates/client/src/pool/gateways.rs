@@ -13,6 +13,7 @@ use keelhaul_mux::Cooldown;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::Instant;
 
+use crate::retry::at_least;
 use crate::timing::{MEMBERSHIP_AGE, SETTLE_TIME};
 
 /// More than any cluster has. It bounds what a gateway can make us remember.
@@ -25,6 +26,10 @@ const ASSIGNERS: usize = 4;
 /// A subchannel stays away from a gateway for several times as long as it took to leave, so it cannot flap.
 /// Each return to one that has not mended makes some calls late.
 const COOLDOWNS: RangeInclusive<Duration> = SETTLE_TIME.saturating_mul(4)..=Duration::from_secs(64);
+
+/// The same, up to twice this, for one that was only behind. Nothing but a return shows that it has room again, and
+/// those who return to one that has none make others leave.
+const RELIEF: Duration = Duration::from_secs(32);
 
 /// A gateway's `host:port`.
 pub(super) type Address = Arc<str>;
@@ -200,6 +205,12 @@ impl Gateways {
     /// A subchannel has left this gateway, for its trials.
     pub(super) fn shun(&mut self, address: &str) {
         self.find(address).into_iter().for_each(|it| it.shunned.begin(COOLDOWNS, Instant::now()));
+    }
+
+    /// A subchannel has left it for what it delivers.
+    pub(super) fn relieve(&mut self, address: &str) {
+        let time = at_least(RELIEF);
+        self.find(address).into_iter().for_each(|it| it.shunned.begin(time..=time, Instant::now()));
     }
 
     pub(super) fn is_shunned(&mut self, address: &str) -> bool {

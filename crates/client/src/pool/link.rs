@@ -1,12 +1,14 @@
 //! One connection to a gateway, and what the pool thinks of it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use keelhaul_mux::{ClientStream, Connection, Open};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::delivery::Delivery;
 use super::gateways::Address;
 use super::load::{Load, Outstanding};
 use super::record::{Record, Status};
@@ -29,6 +31,9 @@ pub(crate) struct Link {
     pub(super) connection: Connection,
     pub(super) address: Address,
     pub(super) load: Arc<Load>,
+    pub(crate) delivery: Arc<Delivery>,
+    /// It has been replaced only to even out the gateways' work, so its streams go on unless they do better elsewhere.
+    pub(super) is_relieved: AtomicBool,
     pub(super) status: tokio::sync::watch::Sender<Status>,
     pub(super) record: Mutex<Record>,
     pub(crate) subchannel: usize,
@@ -67,8 +72,9 @@ impl Link {
         self.status() >= Status::CutOff || self.record.lock().holds_calls(is_busy, Instant::now())
     }
 
-    /// Whether blocks have crossed it `within` so long, or its gateway says that it holds them back (T-72).
+    /// Whether blocks have crossed it `within` so long beyond its slack, or its gateway says that it holds them back (T-72).
     pub(crate) fn is_busy(&self, within: Duration) -> bool {
+        let within = within + self.connection.slack();
         self.connection.turn_wait().is_some()
             || self.connection.moved_at().is_some_and(|at| at.elapsed() < within)
     }

@@ -5,6 +5,7 @@
 
 mod connector;
 mod credentials;
+mod delivery;
 mod detour;
 mod dial;
 mod gateways;
@@ -35,6 +36,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 
+pub(crate) use self::delivery::{Delivery, Wait, Way};
 use self::detour::Detour;
 use self::dial::Directory;
 use self::keeping::Keeping;

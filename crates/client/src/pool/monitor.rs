@@ -28,12 +28,13 @@ pub(super) async fn run(pool: Arc<Pool>) {
         let best = links.iter().filter_map(|link| link.connection.best_round_trip()).min();
         for link in &links {
             // Pings keep a slow connection's cost up, so that no request has to find that out.
-            let lag = lag_of(link, best.unwrap_or_default()).unwrap_or_default();
-            link.load.record(lag, now);
+            let lag = lag_of(link, best.unwrap_or_default());
+            let lag = lag.inspect(|lag| link.load.record_lag(*lag, now)).unwrap_or_default();
             if lag > LATE_LAG {
                 // Small operations now pass it over, and an idle one has too few pings for that.
                 link.connection.probe();
             }
+            link.delivery.sample(link.connection.open_streams());
             pool.judge(link);
             if lag > LATE_LAG || link.connection.is_cut_off() || !link.is_good() {
                 pool.doubt(link, Trial::default);

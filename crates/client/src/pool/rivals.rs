@@ -1,6 +1,7 @@
 //! What [a late attempt](crate::hedge) asks of the pool.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use keelhaul_mux::Place;
 use tokio::time::Instant;
@@ -22,6 +23,12 @@ impl Pool {
         let round_trip = best.connection.best_round_trip().unwrap_or_default();
         let waiting = best.load.waiting(now);
         Some((best, Elsewhere { round_trip, waiting }))
+    }
+
+    /// The connection that has relieved `link`, if one has.
+    pub(crate) fn relief_of(&self, link: &Link) -> Option<Arc<Link>> {
+        let relief = link.is_relieved.load(Relaxed).then(|| self.link(link.subchannel))?;
+        relief.filter(|it| it.gateway != link.gateway && it.is_good())
     }
 
     /// Whether a stream may only be waiting behind the bytes that its connection is carrying.

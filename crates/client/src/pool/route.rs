@@ -8,10 +8,10 @@ use std::time::Duration;
 use super::record::Status;
 use crate::timing::ANSWER_TIME;
 
-/// A connection is passed over if it costs this much more than so many times the cheapest. Less
-/// follows chance differences, and moves work among gateways that are equally good.
+/// A connection is passed over if it costs this much more than the cheapest, and so much of that again. Less
+/// follows chance differences, and gives the best gateway all the work. More keeps slow machines in use.
 const COST_SLACK: Duration = Duration::from_millis(2);
-const COST_RATIO: u32 = 2;
+const COST_PARTS: u32 = 4;
 
 /// Where an attempt would like to go.
 #[derive(Clone, Copy, Default)]
@@ -68,7 +68,7 @@ impl Route<'_> {
             } else if stays || it.standing() > best_status || (it.is_avoided && !must_return) {
                 // Slots follow demand, so a better connection may only have to ask for more.
                 Some(ANSWER_TIME)
-            } else if is_small && it.cost > COST_RATIO * least_cost + COST_SLACK {
+            } else if is_small && it.cost > least_cost + least_cost / COST_PARTS + COST_SLACK {
                 Some((it.cost - least_cost).min(ANSWER_TIME))
             } else {
                 Some(Duration::ZERO)
@@ -102,8 +102,8 @@ mod tests {
 
     #[test]
     fn a_small_operation_passes_over_a_slow_connection_but_not_over_a_chance_difference() {
-        let all = [own(costing(90)), costing(10), costing(20), with(Status::Ejected)];
-        assert_eq!(delays_ms(SMALL, all), [Some(80), Some(0), Some(0), None]);
+        let all = [own(costing(90)), costing(10), costing(14), costing(15), with(Status::Ejected)];
+        assert_eq!(delays_ms(SMALL, all), [Some(80), Some(0), Some(0), Some(5), None]);
     }
 
     #[test]

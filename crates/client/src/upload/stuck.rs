@@ -14,6 +14,7 @@ use crate::Client;
 use crate::error::Fault;
 use crate::exchange::Exchange;
 use crate::hedge::{Step, Waiter};
+use crate::pool::Way;
 use crate::timing::POLL_PERIOD;
 
 /// With this and the trial's own time, an upload leaves within a second.
@@ -41,6 +42,7 @@ async fn until_stuck(client: &Client, upload: Resumption<'_>, exchange: &Exchang
         request::Operation::Put(put) => Trial { bucket: put.bucket, name: put.name },
         _ => Trial::default(),
     };
+    let _wait = exchange.delivery.wait(Way::Up);
     let (mut since, mut queued) = (Instant::now(), exchange.stream.queued());
     loop {
         sleep(POLL_PERIOD.max(since.elapsed() / 8)).await;

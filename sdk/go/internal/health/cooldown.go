@@ -28,5 +28,8 @@ func (c *Cooldown) Begin(now time.Time) {
 	c.began = now
 }
 
+// BeginFor begins one of this length.
+func (c *Cooldown) BeginFor(length time.Duration, now time.Time) { c.began, c.length = now, length }
+
 // IsActive reports whether to use another gateway, if there is one.
 func (c *Cooldown) IsActive(now time.Time) bool { return now.Sub(c.began) < c.length }

@@ -10,16 +10,22 @@ const (
 	halfLife = time.Second
 	// Longest is the most that one request counts for.
 	Longest = 500 * time.Millisecond
+
+	lagSamples     = 32
+	lagsPerRequest = 8
+	// So many outstanding requests double the cost.
+	crowd = 8
 )
 
-// Load is how long a small operation should expect to wait on one connection: the requests that are
-// outstanding, weighted by a latency that rises at once and falls slowly. It follows
+// Load is how long a small operation should expect to wait on one connection: by a latency that rises at
+// once and falls slowly, or by the usual lag of its pings, and by the requests that are outstanding. It follows
 // crates/client/src/pool/load.rs, and is safe for concurrent use.
 type Load struct {
 	epoch time.Time // the other times are counted from it
 
 	mu           sync.Mutex
 	peak, peakAt time.Duration
+	lag, lags    time.Duration // the usual one, and of how many pings it is the mean
 	outstanding  int
 	starts       time.Duration // the sum of the times at which those began
 }
@@ -27,10 +33,26 @@ type Load struct {
 // NewLoad returns the load of a connection that has just been made.
 func NewLoad(now time.Time) *Load { return &Load{epoch: now} }
 
-// Record notes how long an answer took, or a ping is taking.
+// Record notes how long an answer took.
 func (l *Load) Record(took time.Duration, now time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.record(took, now)
+}
+
+// RecordLag notes by how much a ping was late, or is.
+func (l *Load) RecordLag(lag time.Duration, now time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lags = min(l.lags+1, lagSamples)
+	l.lag = (l.usualLag(now)*(l.lags-1) + min(lag, Longest)) / l.lags
+	l.record(lag, now)
+}
+
+// usualLag fades with the peak, or a gateway would be passed over for a minute after one bad second.
+func (l *Load) usualLag(now time.Time) time.Duration { return min(l.lag, l.faded(now)) }
+
+func (l *Load) record(took time.Duration, now time.Time) {
 	l.peak, l.peakAt = max(l.faded(now), min(took, Longest)), now.Sub(l.epoch)
 }
 
@@ -62,10 +84,10 @@ func (l *Load) waiting(now time.Time) time.Duration {
 func (l *Load) Cost(now time.Time) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.latency(now) * time.Duration(l.outstanding+1)
+	return max(l.latency(now), lagsPerRequest*l.usualLag(now)) * time.Duration(crowd+l.outstanding) / crowd
 }
 
-// Latency is the same, if that request were alone.
+// Latency is the longest that an answer or a ping has lately taken, or that answers are taking.
 func (l *Load) Latency(now time.Time) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()

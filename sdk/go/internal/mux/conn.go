@@ -105,6 +105,7 @@ type Conn struct {
 	dirty       []*Stream // these have control frames to send
 	fresh, bulk []*Stream // these have blocks to send, and credit
 	ahead       int       // blocks that fresh has sent while bulk waited, and that bulk's have not made up for
+	wasLong     bool      // the last of fresh to send was an upload
 	closes      []frame.Frame
 	flow        flow
 	times       times

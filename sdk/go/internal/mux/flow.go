@@ -30,6 +30,27 @@ type flow struct {
 	periodAt                    time.Time
 	wait                        time.Duration // for each turn, as the gateway said at waitAt
 	waitAt                      time.Time
+	down, up                    int // bytes, since the last call of Flows
+}
+
+// Flow is what the transfers of a connection have moved in one direction, and how many wait for more.
+type Flow struct{ Bytes, Waiting int }
+
+// Flows counts the bytes since it was last called.
+func (c *Conn) Flows() (down, up Flow) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	down.Bytes, up.Bytes, c.flow.down, c.flow.up = c.flow.down, c.flow.up, 0, 0
+	for _, s := range c.streams {
+		switch {
+		case s.waitingSince.IsZero() || s.small || s.awaitsWriter:
+		case s.isUpload:
+			up.Waiting++
+		case s.head != nil:
+			down.Waiting++
+		}
+	}
+	return down, up
 }
 
 // onTurnWait takes the bytes of a TIMES that follow its transit.

@@ -192,6 +192,39 @@ func TestT41ASmallBodyOvertakesBulk(t *testing.T) {
 	})
 }
 
+func TestT41ASmallBodyHasEveryOtherTurnAmongUploadsThatHaveJustBegun(t *testing.T) {
+	withPeer(t, func(p peer) {
+		const uploads = 30
+		blocks := make([]Block, SmallBody)
+		for i := range blocks {
+			blocks[i].Data = make([]byte, frame.BlockSize)
+		}
+		p.say(frame.Slots, 0, uploads+1, 0, "")
+		p.say(frame.WindowUpdate, 0, 3, 3, "")
+		for id := range uint32(uploads) {
+			go p.open(Opening{IsUpload: true}).Send(blocks, 0)
+			synctest.Wait()
+			p.expect(frame.Open, id+1, 0, 0)
+			p.expect(frame.Want, id+1, 0, SmallBody)
+		}
+		for id := uint64(1); id <= uploads; id++ {
+			p.say(frame.WindowUpdate, uint32(id), SmallBody, 3+id*SmallBody, "")
+		}
+		p.open(Opening{Body: blocks[:3], Trailer: []byte{}})
+		for p.hear().Type != frame.Open {
+		}
+		others := 0
+		for f := p.hear(); f.Type != frame.End; f = p.hear() {
+			if f.Stream != uploads+1 {
+				others++
+			}
+		}
+		if others > 3 {
+			p.Errorf("it waited for %d blocks", others)
+		}
+	})
+}
+
 func TestT41NewStreamsCannotStarveBulk(t *testing.T) {
 	withPeer(t, func(p peer) {
 		const streams, each = 30, 100

@@ -336,6 +336,7 @@ func (s *Stream) RecvWithin(patience time.Duration) (Block, error) {
 	next := s.inbox[0]
 	s.inbox[0], s.inbox = received{}, s.inbox[1:]
 	s.lent = next.page
+	s.conn.flow.down += len(next.Data) // and not as it arrives, which for a slow reader is in rare bursts
 	s.sinceGrown++
 	return next.Block, nil
 }

@@ -213,6 +213,9 @@ func (c *Conn) addBlocks(out *batch) {
 	}
 	for now := time.Now(); len(*out) < writeSize && len(c.fresh)+len(c.bulk) > 0; {
 		queue := c.nextQueue()
+		if queue == &c.fresh {
+			c.preferSmall()
+		}
 		s := (*queue)[0]
 		(*queue)[0], *queue = nil, (*queue)[1:]
 		if s.queued = false; s.canSend() {
@@ -240,11 +243,24 @@ func (c *Conn) nextQueue() *[]*Stream {
 	return &c.bulk
 }
 
+// preferSmall gives a small body every other turn of the new streams, however many uploads have just begun.
+func (c *Conn) preferSmall() {
+	if c.wasLong {
+		if at := slices.IndexFunc(c.fresh, func(s *Stream) bool { return !s.isUpload }); at > 0 {
+			small := c.fresh[at]
+			copy(c.fresh[1:], c.fresh[:at])
+			c.fresh[0] = small
+		}
+	}
+	c.wasLong = c.fresh[0].isUpload
+}
+
 func (s *Stream) canSend() bool { return len(s.outbox) > 0 && s.send.available() > 0 }
 
 func (s *Stream) addBlock(out *batch, now time.Time) {
 	s.conn.flow.sentAt, s.movedAt = now, now
 	s.conn.flow.count(len(s.outbox[0].Data), now)
+	s.conn.flow.up += len(s.outbox[0].Data)
 	out.add(frame.Data, s.id, uint64(s.outbox[0].Checksum), 0, s.outbox[0].Data)
 	s.outbox = s.outbox[1:]
 	s.send.spent++

@@ -11,6 +11,7 @@
 //! - `restarts` is a history of its own, which tries the audit's rules.
 //! - `grey` is one of gateways that half work.
 //! - `crowded` is one of full links, with no fault.
+//! - `shares` is one in which connections leave a slow gateway.
 //! - `rules` is another, which has no servers, but only the catalog's rules.
 //! - `verdict` lists the checks, and `trace` shows what happened.
 //!
@@ -35,6 +36,7 @@ mod rollback;
 mod rules;
 mod scenario;
 mod servers;
+mod shares;
 mod siege;
 mod trace;
 mod upgrade;
@@ -73,6 +75,9 @@ pub(crate) struct Focus {
     /// Has only full links and gateways that stall, and allows no failure, move or repair.
     #[arg(long)]
     only_load: bool,
+    /// Has many clients share five gateways, of which one is slow, and counts how their connections move.
+    #[arg(long)]
+    only_shares: bool,
     /// Mixes features on the same names, and holds every answer against the model of a bucket.
     #[arg(long)]
     only_model: bool,
@@ -107,6 +112,7 @@ impl Focus {
             .or(self.in_zones.then_some("--in-zones"))
             .or(self.only_grey.then_some("--only-grey"))
             .or(self.only_load.then_some("--only-load"))
+            .or(self.only_shares.then_some("--only-shares"))
             .or(self.only_rules.then_some("--only-rules"))
             .or(self.only_restarts.then_some("--only-restarts"))
     }
@@ -162,6 +168,8 @@ pub(crate) fn expected_counts(focus: Focus) -> Vec<String> {
         return load::RACES.map(String::from).into();
     } else if focus.only_load {
         return crowded::EVENTS.map(String::from).into();
+    } else if focus.only_shares {
+        return shares::EVENTS.map(String::from).into();
     } else if focus.only_rules {
         return Feature::pairs(&rules::FEATURES);
     } else if focus.only_model {

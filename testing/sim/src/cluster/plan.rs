@@ -11,7 +11,7 @@ use super::Focus;
 use super::ending::Hindrance;
 use super::faults::Kind;
 use super::load::Neighbour;
-use super::{network, zones};
+use super::{network, shares, zones};
 
 pub(super) const SHORT_RETRY_WINDOW: Duration = Duration::from_secs(5);
 
@@ -204,8 +204,13 @@ impl Plan {
         if focus.in_zones {
             plan.put_in_zones(dice);
         }
-        if focus.only_load {
+        if focus.only_load || focus.only_shares {
             plan.fill_links(dice);
+        }
+        if focus.only_shares {
+            (plan.size.gateways, plan.size.storage_nodes) = (shares::GATEWAYS, 3);
+            (plan.settings.cache_mib, plan.settings.max_streams) = (Some(16), shares::SLOTS);
+            plan.crowd = None;
         }
         plan.with(focus)
     }

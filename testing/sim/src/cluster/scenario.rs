@@ -20,7 +20,7 @@ use super::operator::{self, Change, Operator, PATIENCE};
 use super::siege::Siege;
 use super::verdict::{Check, count, require};
 use super::world::World;
-use super::{crowded, grey, restarts, rollback, upgrade, zones};
+use super::{crowded, grey, restarts, rollback, shares, upgrade, zones};
 use crate::kernel;
 
 /// How soon the service manager starts a process that has ended.
@@ -47,6 +47,7 @@ pub(super) async fn play(world: &World) {
             false if world.plan.focus.only_traps => rollback::spring_trap(world, &operator).await,
             false if world.plan.focus.only_grey => grey::play(world, &operator).await,
             false if world.plan.focus.only_load => crowded::play(world, &operator).await,
+            false if world.plan.focus.only_shares => shares::play(world, &operator).await,
             false if world.plan.focus.only_model => Scenario { world, operator }.play_model().await,
             false => Scenario { world, operator }.play().await,
         }
