@@ -27,7 +27,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::client::StorageClient;
 use crate::coded::{Pieces, Reservation};
 use crate::copies::Copies;
-use crate::held_back::{are_backed_up, await_together, is_network_full};
+use crate::held_back::{are_backed_up, are_behind, await_together, is_network_full};
 use crate::linger::{LINGER, is_slow};
 use crate::node::{CaughtUp, Node, recent_latency};
 use crate::patience::Patience;
@@ -409,7 +409,9 @@ impl OpenChunk {
             recent_latency(&node.seals).is_some_and(|it| it < QUICK_SEAL)
                 && node.held_back_bytes().is_none()
         };
-        if is_sealed_next && self.copies.in_flight() == 0 && self.nodes.iter().all(is_quick) {
+        // Just after a pause of ours, no link seems to be held back.
+        let are_quick = || self.nodes.iter().all(is_quick) && !are_behind(&self.nodes);
+        if is_sealed_next && self.copies.in_flight() == 0 && are_quick() {
             pieces.last = Some(Arc::new((cells, reservation)));
             return;
         }
