@@ -5,7 +5,7 @@ requests, and sends no small operation where that cost is over twice the least. 
 follow the cost. A connection that the application names is only preferred, so no call waits long
 beside a free slot.
 
-**Status:** decided in the second version, and still in force. It adds to
+**Status:** decided in the second version, and in force with [another cost](leaving-slow-gateways.md). It adds to
 [the measure of a peer's health](peer-health.md), which still decides when a connection is replaced.
 
 ## The problems

@@ -4,7 +4,7 @@ Where a client has no call to race, it sends a *trial*: a small call that needs 
 like any other. Late pings, a stuck upload and the gateway's own word only start one.
 
 **Status:** in force, in Rust and Go. It completes [hedging](hedging-calls.md), and replaces the clients' part of [peer health](peer-health.md) and of
-[cut-off gateways](cut-off-gateways.md).
+[cut-off gateways](cut-off-gateways.md). A gateway that still delivers is now [left by lot](leaving-slow-gateways.md).
 
 ## The problem
 
