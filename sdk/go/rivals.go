@@ -18,6 +18,9 @@ const (
 	queueLag = hedge.LeastDelay / 3
 	// A connection that has lately carried queueBytes may have a queue of its own.
 	queueBytes = 64 << 10
+	// A gateway whose pings usually lag by busyLag is busy, and one ping in a hundred then lags by lateInLags times that.
+	busyLag    = 10 * time.Millisecond
+	lateInLags = 8
 )
 
 // whereIfLate pays for a rival and returns its connection, if an attempt that has waited since then is late.
@@ -108,6 +111,23 @@ func (p *pool) hasOwnQueue(c *connection) bool {
 		return other.gateway != c.gateway && 2*other.State().MovingBytes >= bytes && !other.lags()
 	}
 	return bytes >= queueBytes && c.lags() && !slices.ContainsFunc(p.open, isWitness)
+}
+
+// isAsBusyAsOthers reports whether c is carrying blocks, and lags no more than is to be expected while every other
+// gateway's does.
+func (p *pool) isAsBusyAsOthers(c *connection, now time.Time) bool {
+	var lags []time.Duration
+	for _, other := range p.open {
+		if other.gateway != c.gateway && other.State().Usable {
+			lags = append(lags, other.load.UsualLag(now))
+		}
+	}
+	if len(lags) == 0 {
+		return false
+	}
+	state, least := c.State(), slices.Min(lags)
+	lag, known := c.Lag(state.BestRoundTrip, answerTime)
+	return least >= busyLag && state.MovingBytes >= queueBytes && known && lag < lateInLags*least && !state.CutOff
 }
 
 // wasOutrun notes that a small call at g has lost a race by far.

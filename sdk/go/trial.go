@@ -34,7 +34,7 @@ const (
 // doubt has c's gateway tried, unless that has been done lately or could show nothing. A run of lost trials ends
 // only with another.
 func (p *pool) doubt(c *connection, subject *pb.Trial, now time.Time) {
-	if len(p.gateways) < 2 || (c.status == good && p.hasOwnQueue(c)) || !c.record.BeginTrial(now) {
+	if len(p.gateways) < 2 || (c.status == good && (p.hasOwnQueue(c) || p.isAsBusyAsOthers(c, now))) || !c.record.BeginTrial(now) {
 		return
 	}
 	go func() {

@@ -82,6 +82,10 @@ impl Load {
         alone * (CROWD + state.outstanding) / CROWD
     }
 
+    pub(super) fn usual_lag(&self, now: Instant) -> Duration {
+        self.state.lock().lag(now - self.epoch)
+    }
+
     /// The longest that an answer or a ping has lately taken, or that answers are taking.
     pub(super) fn latency(&self, now: Instant) -> Duration {
         self.state.lock().latency(now - self.epoch)

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use keelhaul_mux::Place;
 use tokio::time::Instant;
@@ -10,6 +11,11 @@ use super::link::QUEUE_BYTES;
 use super::record::{Loss, Status};
 use super::{Link, Pool};
 use crate::hedge::{Elsewhere, LEAST_DELAY};
+use crate::timing::ANSWER_TIME;
+
+/// A gateway whose pings usually lag by so much is busy, and one ping in a hundred then lags by so many times that.
+const BUSY_LAG: Duration = Duration::from_millis(10);
+const LATE_IN_LAGS: u32 = 8;
 
 impl Pool {
     /// The best connection that leads to none of `gateways`. If all lead to the last of them, this asks
@@ -67,6 +73,17 @@ impl Pool {
                 && !other.lags()
         };
         bytes >= QUEUE_BYTES && link.lags() && !self.links().any(is_witness)
+    }
+
+    /// Whether `link` is carrying blocks, and lags no more than is to be expected while every other gateway's does.
+    pub(super) fn is_as_busy_as_others(&self, link: &Link) -> bool {
+        let others = self.links().filter(|it| it.gateway != link.gateway);
+        let least = others.map(|it| it.load.usual_lag(Instant::now())).min().unwrap_or_default();
+        let connection = &link.connection;
+        least >= BUSY_LAG
+            && connection.moving_bytes().is_some_and(|it| it >= QUEUE_BYTES)
+            && connection.lag(ANSWER_TIME).is_some_and(|it| it < LATE_IN_LAGS * least)
+            && !connection.is_cut_off()
     }
 
     /// A small call at `gateway` has lost a race by far.

@@ -51,7 +51,8 @@ impl Pool {
     pub(crate) fn doubt(&self, link: &Link, subject: impl FnOnce() -> Trial) {
         let has_others = self.directory.gateways.lock().count() > 1;
         // A run of lost trials ends only with another.
-        let is_excused = || link.is_good() && self.has_own_queue(link);
+        let is_excused =
+            || link.is_good() && (self.has_own_queue(link) || self.is_as_busy_as_others(link));
         if has_others && !is_excused() && link.record.lock().doubt(subject, Instant::now()) {
             self.doubted.notify_one();
         }

@@ -49,6 +49,13 @@ func (l *Load) RecordLag(lag time.Duration, now time.Time) {
 	l.record(lag, now)
 }
 
+// UsualLag is the mean of its latest pings' lags.
+func (l *Load) UsualLag(now time.Time) time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.usualLag(now)
+}
+
 // usualLag fades with the peak, or a gateway would be passed over for a minute after one bad second.
 func (l *Load) usualLag(now time.Time) time.Duration { return min(l.lag, l.faded(now)) }
 
