@@ -73,6 +73,11 @@ About 6.6 connections would fit, so a few too many still leave. Downloads move o
 - **That bytes could be counted as they arrive.** A slow reader's come in bursts of a megabyte, so a sound connection mostly seemed idle. They are counted as they are read.
 - **That the trials could stay as they were.** They caused most of the moves.
 
+## Trials on a busy farm
+
+With these rules the whole farm's clients sent 2,170 trials a second, since some ping is always 50 ms late there, and some upload always stands still. A connection that carries blocks now has none while every other gateway's pings
+usually lag by 10 ms, unless its own lag by eight times as much. TRIALS The cost is that a client with only uploads is slower to notice, on such a farm, that its gateway has lost one shard.
+
 ## What it costs, and what is left
 
 - A relieved connection stays open while it has stalled streams. The bound on those is as before.
@@ -85,6 +90,7 @@ About 6.6 connections would fit, so a few too many still leave. Downloads move o
 [A patch](patches/slow-storage-nodes.patch) keeps each node's usual time for small reads and for bulk writes. A read passes over a copy that takes 1.5 times as long as another, and a
 write prefers the group whose slowest member is clearly quicker.
 
-STORAGE
+It gained nothing that we could measure. With two gateways and 18 storage nodes, of which two were stopped for 25% and 45% of the time, the p99 of gets was 342, 71 and 57 ms with it, and 276, 63 and 53 without.
+The two builds ran side by side on a busy machine. A gateway there asked each node as often as one of the farm does, and ejection and hedges already steer round such nodes. It has not been tried where a node's cores are the limit for bytes.
 
 **Topic:** Failure, repair and collection. The old rules were for broken gateways, and made busy ones flap.

@@ -150,7 +150,7 @@ async fn judge(world: &World, log: &Mutex<Log>, read: &Cell<usize>) {
         for _ in 0..seconds {
             sleep(Duration::from_secs(1)).await;
             let at = |name: &str| log().gateways.values().filter(|it| *it == name).count();
-            let counts = Vec::from_iter(gateways.iter().map(|it| at(&it.name)));
+            let counts = Vec::from_iter(gateways.iter().map(|it| at(it.name)));
             (fewest, sum) = (fewest.min(counts[0]), sum + counts[0]);
             most_elsewhere = counts[1..].iter().copied().fold(most_elsewhere, usize::max);
         }
