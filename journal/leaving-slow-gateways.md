@@ -76,7 +76,7 @@ About 6.6 connections would fit, so a few too many still leave. Downloads move o
 ## Trials on a busy farm
 
 With these rules the whole farm's clients sent 2,170 trials a second, since some ping is always 50 ms late there, and some upload always stands still. A connection that carries blocks now has none while every other gateway's pings
-usually lag by 10 ms, unless its own lag by eight times as much. TRIALS The cost is that a client with only uploads is slower to notice, on such a farm, that its gateway has lost one shard.
+usually lag by 10 ms, unless its own lag by eight times as much. In the simulator, while all five gateways were slow, that took them from about 640 in 18 s to about 80. The cost is that a client with only uploads is slower to notice, on such a farm, that its gateway has lost one shard.
 
 ## What it costs, and what is left
 

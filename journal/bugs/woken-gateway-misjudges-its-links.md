@@ -11,7 +11,7 @@ repair does not wait for a chunk that its node has never opened. We found this c
 
 **Fixes.** A silent link is looked at again 20 ms later. A stripe does not go with its seals while most of its nodes have writes that take 250 ms.
 
-**Test.** `p5_j_full_links_and_stalls_fail_no_call_move_no_upload_and_cause_no_repair` failed before each fix. With both, 24 histories passed.
+**Test.** `p5_j_full_links_and_stalls_fail_no_call_move_no_upload_and_cause_no_repair` failed before each fix. With both, 24 histories passed. Of 22 with the narrowest link and the longest pauses, one still had a chunk repaired.
 
 **Cost.** A node that has really stopped is avoided 20 ms later.
 

@@ -8,4 +8,4 @@ Right (P5.j): load only slows a transfer.
 from histories import first_to_show
 from scene import main
 
-main(lambda _: first_to_show("a download failed", [6, 13, 32, 46, 59]))
+main(lambda _: first_to_show("a download failed", [67, 187, 316, 450, 489, 6, 13, 32, 46, 59]))
