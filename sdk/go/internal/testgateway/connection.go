@@ -150,7 +150,7 @@ func (c *connection) open(f frame.Frame) {
 		} else {
 			c.answer(f.Stream, codeNotFound, nil)
 		}
-	case *pb.Request_Trial:
+	case *pb.Request_Trial, *pb.Request_Probe:
 		c.answer(f.Stream, 0, nil)
 	case *pb.Request_Get:
 		until := time.Now().Add(time.Duration(asked.Get.WaitMs) * time.Millisecond)

@@ -1,7 +1,7 @@
 // Package testgateway stands in for gateways inside a synctest bubble, where only sleeps and timers take
 // time. It is for tests of the client's clocks, which a real cluster on a busy machine would upset.
 //
-// It serves puts, gets, stats, follows and trials. It has one bucket, makes no checkpoints, and shows a follower
+// It serves puts, gets, stats, follows, trials and probes. It has one bucket, makes no checkpoints, and shows a follower
 // nothing before the commit.
 package testgateway
 
