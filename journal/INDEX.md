@@ -75,6 +75,7 @@
 - [Repair goes by the idle time of each disk that it uses](idle-time-repair.md). One rate was too fast for a spinning disk, and too slow for an idle one.
 - [The leading keeper leases key ranges to the others](keepers-share-passes.md). One keeper did everything, and two restarts cost a whole audit.
 - [A pipe's bytes stay in memory until they are durable](keeping-a-pipes-bytes.md). Asking for a checkpoint early keeps a slow link busy.
+- [Work leaves a slow gateway by two measures, and connections leave by lot](leaving-slow-gateways.md). The old rules were for broken gateways, and made busy ones flap.
 - [Moving a placement group is a repair](moving-a-group.md). So there is no progress to record or recover.
 - [Nodes call a gateway with ordinary requests](nodes-call-gateways.md). A refusal cannot wait, and should not mean success.
 - [A shard's leader proves that it has every confirmed write](notes.md). An old shard had served until somebody objected, and each put paid a third sync.
@@ -146,6 +147,7 @@
 - [A small upload is sent on its connection's credit](opening-allowance.md). Carrying it inside the opening frame would hold up the frames behind it.
 - [Under overload, new work is refused before anything is written](overload.md). A burst of 12 s had stopped puts for 67 s.
 - [A gateway holds bulk back by the delay that it measures, and its connections take turns in one window](pacing-bulk.md).
+- [The pacer allows for the delay that remains when bulk pauses, and a crowd holds only those who meet its queue](pacing-by-what-remains.md).
 - [The pacer keeps a reserve of blocks against noise, and is on by default](pacing-on-noisy-networks.md).
 - [A gateway starts work only as fast as its cores can run it](pacing-the-cpu.md). A modest tenant had waited for a core, and not in any queue.
 - [A stream that waits for its client costs a gateway 4 KiB](parked-streams.md). It was charged 12 KiB, and nobody had measured it.
@@ -186,6 +188,7 @@
 - [The commit of a slow upload could wait for company](lingering-commits.md). Nobody notices 40 ms after 18 s, and a shard would save an entry.
 - [A slow upload's seals linger on the storage nodes](lingering-seals.md). Each piece had taken two requests.
 - [A lone download starts with a wide window, and a copy reads ahead](lone-transfers.md). Both waited for round trips.
+- [Small operations are given fewer round trips where those are long](long-round-trips.md). Most wrong guesses were of puts under way, and a note waited for the one before it.
 - [A busy connection keeps its thread](one-busy-connection.md). The driver changed threads after each batch, and the connection waited for that.
 - [An executor that does all of a message's work on one thread gained too little](one-thread-for-a-message.md). It halved a put's context switches, and saved under a fifth of its CPU.
 - [Slow streams take fewer and fuller packets](packets-of-slow-streams.md). On the farm a packet costs the same whatever its size.
@@ -283,6 +286,7 @@
 - [A commit is resent by one loop](one-commit-loop.md). Four nested loops hid which state outlived which retry.
 - [The cluster map has three parts, and one encoding](parts-of-the-map.md). Parts in the code need not be parts on the disk.
 - [A range of keys is copied while it is written, and no process locks the move](range-moves.md). Pausing writes for the whole copy took 11 s for 100,000 objects.
+- [A get is answered from before the writes that are not confirmed](reads-before-unconfirmed-writes.md). What nobody has heard of has not happened, so a reader need not wait for it.
 - [A write stores its result in the commit of its object](receipts.md). Every retry must get the same answer.
 - [A large salvage stays on its members, which load their shards side by side](recovery-side-by-side.md). Every record had passed through one machine.
 - [A loss ends the cluster's generation, and one command builds the next](recovery.md). Accepting a loss in place gave two histories one identity.
@@ -392,6 +396,7 @@
 - [A lifecycle rule that an operator had removed came back, and deleted](bugs/lifecycle-rule-had-two-homes.md).
 - [Links that were dialled late took the pages of admitted streams](bugs/links-take-the-pages-of-admitted-streams.md).
 - [Watches of a dead shard stopped reads of sound ones](bugs/lists-of-a-dead-shard-stop-reads-of-settings.md).
+- [Under load, a gateway ejected nearly every storage node](bugs/load-ejects-every-storage-node.md).
 - [A name of 1,024 bytes stopped `undo` and `rm -r`](bugs/longest-name-cannot-be-undone.md).
 - [A front stopped serving once a few hundred access keys were in use](bugs/many-keys-stop-a-front.md).
 - [Metadata as real clients sign, encode and read it was refused](bugs/metadata-outside-ascii-is-refused.md).
@@ -458,6 +463,7 @@
 - [Sound shards stopped serving after 90 s without the root](bugs/sound-shards-stop-without-the-root.md).
 - [Puts that stalled inside a block stopped every other request](bugs/stalled-puts-stop-the-front.md).
 - [A stolen owner's token outlived its revocation, through S3](bugs/stolen-token-outlives-revocation-through-s3.md).
+- [After a reconnect storm, small operations still waited for 6 s](bugs/storm-waits-for-a-window-that-never-opens.md).
 - [A stranger could make the S3 front hold gigabytes](bugs/stranger-exhausts-front-memory.md).
 - [A stranger could ask a gateway which nodes it could not reach](bugs/strangers-can-question-a-gateway.md).
 - [Over TLS 1.2, a download was cut after 256 GiB](bugs/tls-1-2-download-is-cut.md).
@@ -811,6 +817,7 @@
 - [Every transaction of fsspec's `simplecache` failed at its end](bugs/simplecache-transaction-fails-with-nothing-to-save.md).
 - [Time spent reading a file counted against the timeout](bugs/slow-file-counts-against-the-timeout.md).
 - [Five small mistakes of `cp`, `mv` and `sync`](bugs/small-mistakes-of-cp-and-sync.md).
+- [A small put waited for a round of all the uploads that had just begun](bugs/small-put-waits-behind-new-uploads.md).
 - [Small transfers and lists never ended on a slow link](bugs/small-transfers-cancel-themselves-on-a-slow-link.md).
 - [A small upload through a writer never got a reserved slot](bugs/small-writer-misses-the-reserved-slots.md).
 - [A source that had started anew was refused for good](bugs/source-that-starts-anew-is-refused.md).
@@ -930,6 +937,7 @@
 - [`apply` did not wait for a new node, and a keeper that was cut off answered every status](bugs/status-and-apply-go-by-too-little.md).
 - [Successions were lost with their disks, and pushed out by a drain](bugs/successions-are-not-repaired.md).
 - [Two sick disks in one group kept its move from ever ending](bugs/two-sick-disks-hold-up-a-move.md).
+- [A gateway that had just been paused misjudged its links to storage](bugs/woken-gateway-misjudges-its-links.md).
 
 ### In the tests
 
@@ -953,6 +961,11 @@
 - [Tests on the paced clock timed out once it had lagged](bugs/timeout-mixed-two-clocks.md).
 - [Two tests of the security suite failed on a busy machine](bugs/two-tests-failed-on-a-busy-machine.md).
 
+### Sharing connections and memory
+
+- [One slow or lying client held back the others of its gateway](bugs/one-client-presses-the-crowd.md).
+- [The pacer starved bulk for a delay that bulk did not cause](bugs/pacer-starves-bulk.md).
+
 ## Runs
 
 - [The audit of live uploads, access logs and mirrors](runs/audit-of-live-uploads-logs-and-mirrors.md).
@@ -974,6 +987,7 @@
 ### Speed
 
 - [An eighth of the farm: what lengthens a round trip](runs/an-eighth-of-the-farm.md). On tunnels the cost is in packets, and priorities change nothing.
+- [Four builds on the whole farm](runs/trials-on-the-whole-farm.md). At full size a gateway's tunnel is the wall, and paced storage links make it worse.
 
 ### Testing and measuring
 
