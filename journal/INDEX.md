@@ -913,6 +913,7 @@
 - [A machine with one disk more kept two pieces of a chunk](bugs/one-more-disk-doubles-a-machines-pieces.md).
 - [A storage node's table of open chunks was outside its budget](bugs/open-chunks-outgrow-the-budget.md).
 - [A disk whose scrub was overdue, or that had been away, counted as sound](bugs/overdue-scrub-counts-as-sound.md).
+- [A piece that came with its seal was repaired on its way](bugs/piece-that-comes-with-its-seal-is-repaired.md). A short delay does not show that a link is wide.
 - [A power cut during a change of nodes gave up nodes that were never dead](bugs/power-cut-gives-up-live-nodes.md).
 - [A disk that had turned read-only could not be read, and stopped repair](bugs/read-only-disk-blocks-repair.md).
 - [A storage node was ready before it was safe to stop the next](bugs/ready-before-it-is-safe.md).

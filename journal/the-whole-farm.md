@@ -50,4 +50,9 @@ that the tunnels have queues of their own, or only that the program which timed 
 An eighth of the farm will do: 33 machines, each with the load that it has at full size. It times round trips between kernels as well, counts each program's waits for a core, and changes our threads' priority in mid-run.
 The same cluster then compares trial builds, each by itself, so that only the best is run at full size.
 
+## Does the new pacer's last form carry the bytes?
+
+Its rule that leaves storage links free has never met the farm, and [an eighth](runs/an-eighth-of-the-farm.md) does not fill a gateway. So the whole farm runs it beside `acbad161`, in turns.
+One run offers only what `acbad161` carries, so that their p99s can be compared at equal bytes. One has [the patch that reads whole cells](patches/fewer-requests-for-cells.patch), to say whether that is worth its memory.
+
 **Topic:** Testing and measuring. The farm at its full speed, and through faults.

@@ -11,7 +11,8 @@ The steady load needs about 620. Anything more, such as the short downloads that
 
 **Fix.** The window shrinks only while requests also take twice their *calm* time, which is what they have taken while none had to wait to begin. The starts of transfers keep their own permits, in place of a second turn for each client.
 
-The run that would give the figures with the window in place was spoiled by other load. The scene with no window bounds them: 0.45 s in the worst second, and 0.13 s again two seconds later.
+In one run of a debug build on busy cores, the p99 of gets was then 1.0 s in the worst second, and its usual 0.13 s again within four. That misses the aim of twice the steady one. With no window, a release build had 0.45 s, which includes the handshakes.
+Another run, beside far more load than its cores could serve, was slow before the drop and shows nothing.
 
 **Tests.** `p6_a_busy_host_and_a_long_path_do_not_close_the_window` and `p6_a_small_request_does_not_wait_for_transfers_that_begin`.
 

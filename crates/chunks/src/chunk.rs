@@ -53,8 +53,8 @@ const WORTH_AN_APPEND: usize = 32;
 const CROWDED_CHUNK_AGE: Duration = Duration::from_millis(250);
 
 /// A node whose seals take less than this, with the way there and back, has a disk that is neither spinning
-/// nor behind.
-const QUICK_SEAL: Duration = Duration::from_millis(150);
+/// nor behind, and a link that is not full.
+const QUICK_SEAL: Duration = Duration::from_millis(20);
 
 /// How many groups a whole chunk is offered to, and how often a seal is tried.
 const MAX_TRIES: usize = 3;
