@@ -528,6 +528,7 @@
 - [A bare majority lost confirmed writes beside one machine on old disks](bugs/leap-trusts-a-machine-that-went-back.md).
 - [A bucket that the root had lost passed to another tenant](bugs/lost-bucket-passes-to-another-tenant.md).
 - [A recovery that loses a delete lists the object again, with no bytes](bugs/lost-delete-comes-back-with-no-bytes.md).
+- [One recovery could not read a page of the cluster map (open)](bugs/map-page-unreadable-in-one-recovery.md). A recovery stopped once under overload, and has not been traced.
 - [A catalog member held more than its budget and its cache](bugs/member-outgrows-its-budget.md).
 - [A member that was restored with its memory voted with an old log](bugs/member-restored-with-its-memory-votes.md).
 - [A member that half answered kept a sound majority from serving](bugs/member-that-half-answers-bars-a-leap.md).
@@ -988,6 +989,7 @@
 ### Speed
 
 - [An eighth of the farm: what lengthens a round trip](runs/an-eighth-of-the-farm.md). On tunnels the cost is in packets, and priorities change nothing.
+- [The farm at its full rate](runs/the-farm-at-its-full-rate.md). The whole farm's bytes are carried, and its p99 is held up by the gateways' tunnels.
 - [Four builds on the whole farm](runs/trials-on-the-whole-farm.md). At full size a gateway's tunnel is the wall, and paced storage links make it worse.
 
 ### Testing and measuring

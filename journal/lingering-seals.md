@@ -19,7 +19,7 @@ A body of unknown length had a second cause. Its short last stripe is coded at o
 - **The nodes' rounds would not agree, so the last would look late.** The seal says how long it may linger, and the last piece's margin is longer by as much. The answer says how long
   it did linger, and the gateway takes that off the node's latency. A seal that lingers does not count as load.
 - **The stripe would keep its memory.** It does, for 100 ms at most. So the stripe goes ahead of the seals, as before, if half of the pool is taken, if a node's seals take 150 ms, or
-  if the pacer holds a link. That limit was 20 ms, which is less than the farm's round trip.
+  if the pacer holds a link. That limit was 20 ms, which is less than the farm's round trip, and [it had to go back to that](bugs/piece-that-comes-with-its-seal-is-repaired.md).
 
 No clock is shared. A node syncs its heap after each 4 MiB, which on the farm is every 65 ms, and the seals that linger go with that. Otherwise the first whose time runs out syncs for them all.
 A node of the last release ignores the field, and seals at once.

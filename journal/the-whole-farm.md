@@ -54,5 +54,6 @@ The same cluster then compares trial builds, each by itself, so that only the be
 
 Its rule that leaves storage links free has never met the farm, and [an eighth](runs/an-eighth-of-the-farm.md) does not fill a gateway. So the whole farm runs it beside `acbad161`, in turns.
 One run offers only what `acbad161` carries, so that their p99s can be compared at equal bytes. One has [the patch that reads whole cells](patches/fewer-requests-for-cells.patch), to say whether that is worth its memory.
+[It does carry them](runs/the-farm-at-its-full-rate.md).
 
 **Topic:** Testing and measuring. The farm at its full speed, and through faults.

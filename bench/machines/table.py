@@ -65,6 +65,10 @@ class Span:
     def computing(self) -> float:
         return float(self.ours(USER, KERNEL) / self.first["cores"])
 
+    def in_the_kernel(self) -> float:
+        """A program that began within the span counts as idle."""
+        return 100 * self.ours(KERNEL) / (self.ours(USER, KERNEL) or 1)
+
     def others_waiting(self) -> float:
         """Of the other program that waits most, such as a tunnel."""
         waits = self.each("programs", WAITED)
@@ -76,7 +80,7 @@ class Span:
 
 MACHINE: dict[str, Callable[[Span], float]] = {
     "Computing: our program, % of the cores": Span.computing,
-    "... of which in the kernel, %": lambda it: 100 * it.ours(KERNEL) / it.ours(USER, KERNEL),
+    "... of which in the kernel, %": Span.in_the_kernel,
     "Sending: tunnels, interrupts and all else, %": lambda it: it.percent(BUSY) - it.computing(),
     "Stolen by the host, %": lambda it: it.percent(STOLEN),
     "Idle, %": lambda it: it.percent(IDLE),
